@@ -29,6 +29,7 @@ from oddspan.api.models import (
     RangedRound,
     Revision,
     Round,
+    RoundValues,
     SensorValue,
     SiteInfo,
     Status,
@@ -151,14 +152,14 @@ class StationSource:
         return self._pages("rounds", wanted.start - 1, len(wanted))
 
     def values(self, wanted: range) -> Iterator[bytes]:
-        if wanted.step == 1:
-            yield from self._pages("values", wanted.start - 1, len(wanted))
-            return
         with self._reading() as client:
-            for number in wanted:
-                yield from map(
-                    bytes, self._page(client, "values", list[msgspec.Raw], after=number - 1, limit=1)
-                )
+            while wanted:
+                limit = min(len(wanted), _PAGE) if wanted.step == 1 else 1
+                page = self._page(client, "values", list[msgspec.Raw], after=wanted.start - 1, limit=limit)
+                if not page:
+                    return
+                yield from map(bytes, page)
+                wanted = wanted[decode(bytes(page[-1]), RoundValues).round + 1 - wanted.start :]
 
     def histograms(self, wanted: range) -> Iterator[bytes]:
         with self._reading() as client:
@@ -180,6 +181,13 @@ class StationSource:
     def late(self, values: bool = False) -> Iterator[bytes]:
         self.catch_up()
         return self._pages("late/values" if values else "late", -1, self.status().late)
+
+    def late_rounds(self) -> Iterator[int]:
+        """A station of an earlier release has none."""
+        with self._reading() as client:
+            if client.get(f"{self._url}/api/late/rounds?limit=0").status_code == httpx.codes.NOT_FOUND:
+                return iter(())
+        return map(int, self._pages("late/rounds", -1, self.status().late))
 
     def events(self, first_round: int = 0, open_in: int = 0) -> Iterator[bytes]:
         with self._reading() as client:

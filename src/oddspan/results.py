@@ -32,6 +32,7 @@ from oddspan.exports import tables
 from oddspan.exports.sources import RUN_FILES, ResultSource, RoundsOnlySource, run_source
 from oddspan.exports.stored import StoreSource
 from oddspan.log import database
+from oddspan.log.decision import ranges
 from oddspan.log.reader import StoreReader
 from oddspan.log.revisions import revision_id
 from oddspan.net.config import load_cluster
@@ -112,22 +113,42 @@ class Results:
         verdicts = (decode(body, Round) for body in self._source.late())
         return (each for each in verdicts if earliest <= moment(each.time, time.min) <= latest)
 
+    def fullest(self, rounds: Rounds | None = None) -> Iterator[Round]:
+        """For each round, the verdict on it that covers most, be that its own or a late one.
+
+        It has the round's number and time, and its `unreached` are those that none of them has reached.
+        """
+        rounds, late = self._within(rounds), dict[int, list[bytes]]()
+        for body, number in zip(self._source.late(), self._source.late_rounds(), strict=False):
+            if number in rounds:
+                late.setdefault(number, []).append(body)
+        for own in self.rounds(rounds):
+            yield _fullest(own, [decode(body, Round) for body in late.pop(own.round, ())])
+
     def late_rows(
         self, table: tables.Table, start: When | None = None, end: When | None = None
     ) -> Iterator[tables.Row]:
-        """As `rows`, of the late verdicts."""
+        """As `rows`, of the late verdicts. Each has all its values, though `rows` has them too."""
         verdicts, meanings = self.late(start, end), self.meanings()
         if table != "values":
             return tables.rows(verdicts, table, meanings)
         revisions = {each.round: each.revision for each in verdicts}
         values = (decode(body, RoundValues) for body in self._source.late(values=True))
-        chosen = (each for each in values if each.round in revisions)
-        return tables.value_rows(chosen, lambda number, channel: meanings.under(revisions[number], channel))
+        chosen = (replace(each, revision=revisions[each.round]) for each in values if each.round in revisions)
+        return tables.value_rows(chosen, meanings)
 
     def round_values(self, rounds: Rounds | None = None) -> Iterator[RoundValues]:
-        """Every exact value that is saved, round by round."""
+        """Every saved reading once, round by round. A late one is with the round that is nearest in time."""
         parts = parts_of(self._within(rounds))
         return (decode(body, RoundValues) for part in parts for body in self._source.values(part))
+
+    def values_between(self, start: When | None, end: When | None, rounds: range) -> Iterator[RoundValues]:
+        """As `round_values`, but by the readings' own times, which a late one may share with no round."""
+        earliest, latest = moment(start or date.min, time.min), moment(end or date.max, time.max)
+        parts = parts_of(self.select(start=start, end=end))
+        around = ranges((), ((max(x.start - 1, rounds.start), min(x.stop + 1, rounds.stop)) for x in parts))
+        found = self.round_values(joined(range(*span) for span in around))
+        return (each for each in found if earliest <= moment(each.time, time.min) <= latest)
 
     def histograms(self, rounds: range | None = None) -> Iterator[Histograms]:
         """Of up to 48 of these rounds. A run's folder keeps only so many in all."""
@@ -142,7 +163,7 @@ class Results:
                 lambda each: each.round < wanted.stop, self._source.values_of(sensor, wanted.start)
             )
             return (each for each in found if each.round in wanted)
-        return filter(None, (each.of(sensor) for each in self.round_values(rounds)))
+        return (value for each in self.round_values(rounds) for value in each.all_of(sensor))
 
     def histories(self, sensor: str | None = None) -> Iterator[FetchedHistory]:
         """What has been fetched from one sensor's history, or from all. Each one's latest comes first."""
@@ -206,7 +227,7 @@ class Results:
         if table not in tables.COLUMNS:
             raise UserError(f"the tables are {', '.join(tables.COLUMNS)}; there is no {table!r}")
         if table == "values":
-            return tables.value_rows(self.round_values(rounds), self.meanings().in_round)
+            return tables.value_rows(self.round_values(rounds), self.meanings())
         if table == "revisions":
             return tables.revision_rows(self.revisions(rounds))
         if table == "events":
@@ -256,6 +277,21 @@ def run(
     if done.returncode:
         raise (UserError if done.returncode == 2 else RuntimeError)(done.stderr.strip())
     return Results(Path(out))
+
+
+def _fullest(own: Round, late: list[Round]) -> Round:
+    alike = [
+        each for each in late if each.time == own.time or (each.clock, each.tick) == (own.clock, own.tick)
+    ]
+    if not (verdicts := [each for each in (own, *alike) if each.status != "refused"]) or not alike:
+        return own
+    best = max(verdicts, key=lambda each: (each.status == "complete", each.status == "partial", each.covered))
+    missed = set(best.unreached).intersection(
+        *(each.unreached for each in verdicts if each.revision == best.revision)
+    )
+    unreached = [name for name in best.unreached if name in missed]
+    covered = best.covered + len(best.unreached) - len(unreached)
+    return replace(best, round=own.round, time=own.time, unreached=unreached, covered=covered)
 
 
 def _open(source: Where, token: str | None, site: Where | None) -> ResultSource:

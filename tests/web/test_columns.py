@@ -1,13 +1,16 @@
 """The file of values by sensor is only a cache: whatever happens to it, the log's values are given."""
 
 import random
+from types import SimpleNamespace
 
 import pytest
 
-from harness.web.fake import Log
+from harness.web.fake import START, Log
 from harness.web.helpers import small_site
 from oddspan.api import columns
 from oddspan.api.columns import ValueColumns
+from oddspan.api.readings import SavedReadings
+from oddspan.api.times import Times
 from oddspan.log.values import Value
 
 BLOCK = 8
@@ -21,7 +24,9 @@ def log_of(folder, offset=0):
 
 
 def opened(path, log):
-    return ValueColumns(path, BLOCK, lambda rounds: log.entries[rounds.start : rounds.stop])
+    dates = SimpleNamespace(site=log.site, start_time=lambda: START, time_ms=lambda number: None)
+    readings = SavedReadings(log, Times(dates, lambda: len(log.entries)), list)
+    return ValueColumns(path, BLOCK, lambda rounds: log.entries[rounds.start : rounds.stop], readings)
 
 
 def values(cache, sensor):

@@ -71,7 +71,7 @@ def test_every_answer_fits_its_schema(url):
                 answer, content["application/json"]["schema"], description["components"]["schemas"]
             ), path
             checked += 1
-    assert checked == 33
+    assert checked == 34
 
 
 def test_the_manual_names_every_route_and_metric(url):

@@ -1,9 +1,9 @@
 """The log's values, filed again by sensor, so that one sensor's past is read without decoding its rounds.
 
-Each whole block of rounds becomes a row for each sensor that has values in it, and a row of the rounds' times
-and revisions. The file is only a cache. A row is sealed with the digest of its block's last round, which
-vouches for all of them. So one that is damaged, missing or of another log is never used: its block is read
-from the log, and filed again.
+Each whole block of rounds becomes a row for each sensor that has values in it, a row of the verdicts' rounds,
+times and revisions, and a row of those sensors. The file is only a cache. A row is sealed with the digests of
+its block's last round and last late verdict, which vouch for all of them. So one that is damaged, missing,
+outdated or of another log is never used: its block is read from the log, and filed again.
 """
 
 import sqlite3
@@ -16,21 +16,23 @@ from typing import Final, NamedTuple
 
 from msgspec import msgpack
 
+from oddspan.api.readings import SavedReadings
+from oddspan.detect.bits import Reader, Writer
 from oddspan.log.database import StoreError, connect, translated
-from oddspan.log.decision import Decision
 from oddspan.log.record import RoundRecord, digest_of
-from oddspan.log.values import Value, decode_values, encode_values, values_of
+from oddspan.log.values import Value, decode_values, encode_values
 from oddspan.runtime.trouble import lacks_room
 
 _SCHEMA: Final = "CREATE TABLE IF NOT EXISTS columns (key INTEGER PRIMARY KEY, seal BLOB, body BLOB)"
 _HEADS: Final = 2**32 - 1
 """In place of a sensor's number, for the row of times and revisions."""
+_SENSORS: Final = _HEADS - 1
 _SEAL_BYTES: Final = 8
 
 
 class FiledValue(NamedTuple):
     round: int
-    time_ms: int | None
+    time_ms: int
     revision: int
     value: Value
 
@@ -39,24 +41,30 @@ class ValueColumns:
     """For one thread at a time. `entries` reads all of some saved rounds, or raises."""
 
     def __init__(
-        self, path: Path, block_rounds: int, entries: Callable[[range], Sequence[RoundRecord]]
+        self,
+        path: Path,
+        block_rounds: int,
+        entries: Callable[[range], Sequence[RoundRecord]],
+        readings: SavedReadings,
     ) -> None:
-        self._path, self._block_rounds, self._entries = path, block_rounds, entries
+        self._path, self._block_rounds, self._entries, self._readings = path, block_rounds, entries, readings
 
     def samples(self, sensor: int, rounds: range) -> list[FiledValue]:
         """`rounds` lie within one block, and end either with it or with the log."""
         block, beyond = divmod(rounds.stop, self._block_rounds)
         if beyond:
-            first, rows = rounds.start, self._rows(rounds)
-        else:
-            first = rounds.stop - self._block_rounds
-            if not (rows := self._load(block - 1, (sensor, _HEADS))):
-                self._store(block - 1, rows := self._rows(self._rounds_of(block - 1)))
-        heads = msgpack.decode(rows[_HEADS], type=list[tuple[int | None, int]])
+            rows = self._rows(rounds)
+        elif not (rows := self._load(block - 1, (sensor, _HEADS))):
+            if (known := self._load(block - 1, (_SENSORS,))) and sensor not in Reader(
+                known[_SENSORS]
+            ).rising():
+                return []
+            self._store(block - 1, rows := self._rows(self._rounds_of(block - 1)))
+        heads = msgpack.decode(rows[_HEADS], type=list[tuple[int, int, int]])
         return [
-            FiledValue(first + place, *heads[place], Value(sensor, value, distance))
+            FiledValue(*heads[place], Value(sensor, value, distance))
             for place, value, distance in decode_values(rows.get(sensor, b""))
-            if first + place in rounds
+            if heads[place][0] in rounds
         ]
 
     def filed(self, saved_rounds: int) -> int:
@@ -66,7 +74,7 @@ class ValueColumns:
 
     def file(self, block: int) -> bool:
         """Returns whether the disk took it."""
-        return self._store(block, self._rows(self._rounds_of(block)))
+        return bool(self._load(block, (_HEADS,))) or self._store(block, self._rows(self._rounds_of(block)))
 
     def _store(self, block: int, rows: dict[int, bytes]) -> bool:
         """The log has first call on the disk's room."""
@@ -83,15 +91,16 @@ class ValueColumns:
         return True
 
     def _rows(self, rounds: range) -> dict[int, bytes]:
-        """A column is coded like a round's values, with places in the block for sensors' numbers."""
-        heads, columns = [], defaultdict[int, list[Value]](list)
-        for place, entry in enumerate(self._entries(rounds)):
-            decision = Decision.decode(entry.body, explained=False)
-            heads.append((decision.time_ms, decision.revision))
-            for sensor, value, distance in values_of(decision).values():
-                columns[sensor].append(Value(place, value, distance))
-        rows = {sensor: encode_values(column) for sensor, column in columns.items()}
-        return rows | {_HEADS: msgpack.encode(heads)}
+        """A column is coded like a round's values, with places among the verdicts for sensors' numbers."""
+        heads, columns = list[tuple[int, int, int]](), defaultdict[int, list[Value]](list)
+        for entry in self._entries(rounds):
+            for brought in self._readings.of_round(entry):
+                for sensor, value, distance in brought.values.values():
+                    columns[sensor].append(Value(len(heads), value, distance))
+                heads.append((brought.round, brought.time_ms, brought.verdict.revision))
+        rows, sensors = {sensor: encode_values(column) for sensor, column in columns.items()}, Writer()
+        sensors.rising(sorted(rows))
+        return rows | {_HEADS: msgpack.encode(heads), _SENSORS: sensors.to_bytes()}
 
     def _load(self, block: int, sensors: Sequence[int]) -> dict[int, bytes]:
         """All of these rows, or none."""
@@ -108,7 +117,8 @@ class ValueColumns:
         return range(block * self._block_rounds, (block + 1) * self._block_rounds)
 
     def _tip(self, block: int) -> bytes:
-        return self._entries(self._rounds_of(block)[-1:])[0].digest
+        rounds = self._rounds_of(block)
+        return self._entries(rounds[-1:])[0].digest + self._readings.seal(rounds)
 
     @contextmanager
     def _database(self) -> Iterator[sqlite3.Connection]:

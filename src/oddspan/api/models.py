@@ -4,6 +4,7 @@ Values and distances are in the channel's unit, and times are ISO 8601 in UTC. A
 place in the first roster, from 0. Later sensors get higher numbers, and no number is ever used again.
 """
 
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import Literal
 
@@ -740,19 +741,29 @@ class Line:
 
 @dataclass(frozen=True)
 class RoundValues:
-    """Every exact value that a saved round holds: its lists', the watched sensors', and others that came."""
+    """Every exact value that is saved for a round: its lists', the watched sensors', and others that came.
+
+    It includes those that late verdicts have added. Any of another time or revision come in a further one
+    with the same `round`. A sensor with a second value for one time is listed again.
+    """
 
     round: int
     time: str
     channels: dict[str, ChannelValues]
     lines: list[Line] = field(default_factory=list)
+    revision: int | None = None
+    """Null from a release before 0.5.0."""
 
     def of(self, sensor: str) -> SensorValue | None:
+        """Its first value."""
+        return next(self.all_of(sensor), None)
+
+    def all_of(self, sensor: str) -> Iterator[SensorValue]:
         for name, channel in self.channels.items():
-            if sensor in channel.sensors:
-                at = channel.sensors.index(sensor)
-                return SensorValue(self.round, self.time, name, channel.values[at], channel.distances[at])
-        return None
+            at = -1
+            for _ in range(channel.sensors.count(sensor)):
+                at = channel.sensors.index(sensor, at + 1)
+                yield SensorValue(self.round, self.time, name, channel.values[at], channel.distances[at])
 
 
 @dataclass(frozen=True)
@@ -769,7 +780,7 @@ class Trend:
     """One round in every `step`, and the last. The first series is the sensor's; its neighbours' follow.
 
     `thresholds` has the channel's d in each of these rounds. `after_standstill` has those of them to which
-    no line should be drawn.
+    no line should be drawn. A round comes again for a late reading of another time, and for a second value.
     """
 
     channel: str

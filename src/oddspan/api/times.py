@@ -52,6 +52,9 @@ class Times:
             return self.of_record(round, self._stored_ms(round))
         return self.expected(round, last)
 
+    def ms_of_round(self, round: int) -> int:
+        return unix_ms(datetime.fromisoformat(self.of_round(round)))
+
     def expected(self, round: int, last: int) -> str:
         """As it was foreseen when `last` was the last saved round, which makes it the same for ever."""
         before = Dated.of(last, self._stored_ms(last)) if last >= 0 else None

@@ -1,21 +1,22 @@
 """A sample of some sensors' saved values over time, read from the log."""
 
 from bisect import bisect_right
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 from functools import cache, lru_cache
 from typing import Final, NamedTuple
 
 from oddspan.api import models
 from oddspan.api.backend import Backend, Unavailable
 from oddspan.api.downloads import Downloads
-from oddspan.api.intervals import RoundTime, after_standstills, seconds
+from oddspan.api.intervals import RoundTime, after_standstills
+from oddspan.api.periods import NEVER_MS
+from oddspan.api.readings import SavedReadings
 from oddspan.api.views import Views
-from oddspan.log.decision import Decision
 from oddspan.log.record import RoundRecord
 from oddspan.site.nearest import nearest
 
 POINTS: Final = 240
-"""The most in a trend."""
+"""The most rounds in a trend."""
 _CACHED_POINTS: Final = 8 * POINTS
 """Enough for so many pages that each show another trend."""
 _HISTOGRAMS: Final = 48
@@ -23,12 +24,21 @@ _LAST_WITHOUT_INTERVAL: Final = 3
 """The version of 0.2.0's rounds."""
 
 
+class _Sampled(NamedTuple):
+    revision: int
+    saved: models.SensorValue
+
+
 class Point(NamedTuple):
+    round: int
+    time_ms: int
     time: str
     revision: int
     version: int
-    values: list[models.SensorValue | None]
-    """Of each of some sensors."""
+    is_own: bool
+    """Otherwise only late verdicts have it."""
+    readings: dict[int, _Sampled]
+    """Of some sensors."""
 
 
 def sampled(rounds: range, most: int) -> range:
@@ -52,10 +62,11 @@ def saved_entries(backend: Backend, rounds: range) -> Sequence[RoundRecord]:
 class Trends:
     """For worker threads."""
 
-    def __init__(self, backend: Backend, views: Views, downloads: Downloads) -> None:
+    def __init__(self, backend: Backend, views: Views, downloads: Downloads, readings: SavedReadings) -> None:
         self._backend, self._views, self._downloads = backend, views, downloads
+        self._readings = readings
         # An open page asks for nearly the same points after every round.
-        self._point: Callable[[int, tuple[int, ...]], Point] = lru_cache(_CACHED_POINTS)(self._read_point)
+        self._points = lru_cache(_CACHED_POINTS)(self._read_points)
 
     def within(self, rounds: range, seconds: int) -> range:
         """Those that are less than so long before the last. Rounds need not be evenly spaced."""
@@ -64,17 +75,21 @@ class Trends:
         since_ms = self._views.time_ms(rounds[-1]) - 1000 * seconds
         return rounds[bisect_right(rounds, since_ms, key=self._views.time_ms) :]
 
-    def trend(self, sensor: int, rounds: range, others: Iterable[int] = ()) -> models.Trend:
-        """`others` follow its neighbours."""
+    def trend(
+        self, sensor: int, rounds: range, others: Iterable[int] = (), seconds: int | None = None
+    ) -> models.Trend:
+        """`others` follow its neighbours. No late reading is more than so many `seconds` before the end."""
         sites = self._backend.history().sites
-        shown = self._point(rounds[-1], ()).revision if rounds else -1
+        shown = self._points(rounds[-1], (), ())[0].revision if rounds else -1
         site = next(each for each in sites[shown:] if sensor < each.sensors).last_with(sensor)
         views = self._views.of(site)
         others = (each for each in others if each < site.sensors)
         sensors = tuple(dict.fromkeys((sensor, *nearest(site, sensor), *others)))
         samples = sampled(rounds, POINTS)
         numbers = sorted({*samples, *rounds[-1:]})
-        points = [self._point(number, sensors) for number in numbers]
+        since_ms = self._views.time_ms(rounds[-1]) - 1000 * seconds if rounds and seconds else -NEVER_MS
+        late = self._sampled_late(numbers, since_ms)
+        points = [point for number in numbers for point in self._points(number, sensors, late[number])]
         channel, series = views.channel_name(sensor), []
 
         @cache
@@ -86,33 +101,53 @@ class Trends:
 
         # In another unit, a value would be drawn against the wrong axis.
         unit = {each.name: each.unit for each in site.channels}.get(channel)
-        channels = [
-            then if (then := settings(each.revision)) and then.unit == unit else None for each in points
-        ]
-        for column, place in enumerate(views.places(sensors)):
-            own = [
-                each if then and (each := point.values[column]) and each.channel == then.name else None
-                for point, then in zip(points, channels, strict=True)
-            ]
+
+        def on_axis(revision: int) -> models.ChannelInfo | None:
+            return then if (then := settings(revision)) and then.unit == unit else None
+
+        def drawn(reading: _Sampled | None) -> models.SensorValue | None:
+            then = reading and on_axis(reading.revision)
+            return reading.saved if reading and then and reading.saved.channel == then.name else None
+
+        for number, place in zip(sensors, views.places(sensors), strict=True):
+            own = [drawn(point.readings.get(number)) for point in points]
             values = [each.value if each else None for each in own]
             series.append(models.Series(place, values, [each.distance if each else None for each in own]))
-        thresholds = [then.threshold if then else None for then in channels]
-        times, resumed = [point.time for point in points], self._after_standstills(numbers, points)
+        thresholds = [then.threshold if (then := on_axis(point.revision)) else None for point in points]
+        numbers, times = [point.round for point in points], [point.time for point in points]
+        resumed = self._after_standstills([point for point in points if point.is_own])
         return models.Trend(channel, samples.step, numbers, times, series, thresholds, resumed)
 
-    def _after_standstills(self, numbers: list[int], points: list[Point]) -> list[int]:
-        numbered = list(zip(numbers, points, strict=True))
-        round_times = [RoundTime(number, seconds(point.time)) for number, point in numbered]
-        former = [number + 1 for number, point in numbered if point.version <= _LAST_WITHOUT_INTERVAL]
-        saved = models.Intervals(max(former, default=0), self._downloads.saved(self._backend.site))
-        return [numbers[place] for place in after_standstills(round_times, self._views.site_info({}), saved)]
+    def _sampled_late(self, numbers: list[int], since_ms: int) -> dict[int, tuple[int, ...]]:
+        """By round. A backlog from before the log's first round is sampled too."""
+        time_ms = self._readings.late_ms
+        late = {
+            n: [x for x in self._readings.late_in(range(n, n + 1)) if time_ms(x) > since_ms] for n in numbers
+        }
+        times = {number: sorted({*map(time_ms, own)}) for number, own in late.items()}
+        step = 1 + sum(len(own[1:]) for own in times.values()) // POINTS
+        kept = {number: {*own[::step], self._views.time_ms(number)} for number, own in times.items() if own}
+        return {number: tuple(x for x in own if time_ms(x) in kept[number]) for number, own in late.items()}
 
-    def _read_point(self, number: int, sensors: Sequence[int]) -> Point:
+    def _after_standstills(self, points: list[Point]) -> list[int]:
+        round_times = [RoundTime(point.round, point.time_ms / 1000) for point in points]
+        former = [point.round + 1 for point in points if point.version <= _LAST_WITHOUT_INTERVAL]
+        saved = models.Intervals(max(former, default=0), self._downloads.saved(self._backend.site))
+        return [points[at].round for at in after_standstills(round_times, self._views.site_info({}), saved)]
+
+    def _read_points(self, number: int, sensors: Sequence[int], late: Sequence[int]) -> list[Point]:
+        """One for the round, and more for these sensors' late readings of other times and second values."""
         (entry,) = saved_entries(self._backend, range(number, number + 1))
-        decision = Decision.decode(entry.body, False)
-        return Point(
-            self._views.time(number),
-            decision.revision,
-            decision.version,
-            self._views.sensor_values(decision, sensors),
-        )
+        points: list[Point] = []
+        for _, time_ms, verdict, values, is_late in self._readings.of_round(entry, late):
+            time = self._views.time_of(number, time_ms)
+            blank = Point(number, time_ms, time, verdict.revision, verdict.version, not is_late, {})
+            if not is_late:
+                points.append(blank)
+            for sensor in filter(values.__contains__, sensors):
+                free = [each for each in points if each.time_ms == time_ms and sensor not in each.readings]
+                if not free:
+                    points += (free := [blank._replace(readings={})])
+                saved = self._views.sensor_value(number, time_ms, verdict.revision, values[sensor])
+                free[0].readings[sensor] = _Sampled(verdict.revision, saved)
+        return points

@@ -1,7 +1,6 @@
 """Turns sensor numbers, steps and round numbers into names, units and times."""
 
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from datetime import datetime
 from fractions import Fraction
 from functools import cached_property, lru_cache
 from itertools import compress, islice
@@ -13,8 +12,9 @@ import numpy as np
 from oddspan.api import models
 from oddspan.api.backend import Unavailable
 from oddspan.api.long import Body
+from oddspan.api.readings import Brought
 from oddspan.api.rosters import Rosters
-from oddspan.api.times import Times, unix_ms
+from oddspan.api.times import Times
 from oddspan.detect import spans
 from oddspan.detect.limits import LimitName
 from oddspan.log.decision import ChannelVerdict, Decision, Ranges, members
@@ -131,29 +131,32 @@ class Views:
             lost_relays=self._set(self._lost_relays(decision), VIEW_RANGES),
         )
 
-    def values(self, entry: RoundRecord) -> bytes:
-        """The JSON of a `models.RoundValues`."""
-        decision = Decision.decode(entry.body, explained=False)
-        return self._values(entry.round, self._times.of_record(entry.round, decision.time_ms), decision)
+    def values(self, brought: Sequence[Brought]) -> list[bytes]:
+        """Of one round, the JSON of a `models.RoundValues` for each time and revision."""
+        alike: dict[tuple[int, int], list[Brought]] = {}
+        for each in brought:
+            alike.setdefault((each.time_ms, each.verdict.revision), []).append(each)
+        return [self._values(each) for each in alike.values()]
 
     def late_values(self, number: int, note: Note) -> bytes:
-        """As `values`, for the late verdict that has so many before it."""
-        return self._values(number, self.pending_time(decision := verdict_of(note)), decision)
+        """All the values of the late verdict that has so many before it, be they new or not."""
+        verdict = verdict_of(note)
+        time_ms = self.time_ms(verdict.round) if verdict.time_ms is None else verdict.time_ms
+        return self._values([Brought(number, time_ms, verdict, values_of(verdict))])
 
-    def _values(self, number: int, time: str, decision: Decision) -> bytes:
-        then = self.under(decision.revision)
+    def _values(self, alike: Sequence[Brought]) -> bytes:
+        number, time_ms, first, *_ = alike[0]
+        then = self.under(first.revision)
         channels = {channel.name: models.ChannelValues([], [], []) for channel in then._site.channels}
-        for saved in sorted(values_in_roster(decision, then._site).values()):
+        found = (saved for each in alike for saved in _in_roster(each.values, then._site).values())
+        for saved in sorted(found, key=lambda saved: saved.sensor):
             channel, value, distance = then.in_units(saved)
             channels[channel].sensors.append(then._flagged_name(saved.sensor))
             channels[channel].values.append(value)
             channels[channel].distances.append(distance)
-        lines = [models.Line(then._site.names[sensor], *read_line(line)) for sensor, line in decision.lines]
-        return msgspec.json.encode(models.RoundValues(number, time, channels, lines))
-
-    def sensor_values(self, decision: Decision, sensors: Sequence[int]) -> list[models.SensorValue | None]:
-        saved, head = values_of(decision), (decision.round, decision.time_ms, decision.revision)
-        return [self.sensor_value(*head, saved[each]) if each in saved else None for each in sensors]
+        lines = [models.Line(then._site.names[sensor], *read_line(line)) for sensor, line in first.lines]
+        time = self._times.of_record(number, time_ms)
+        return msgspec.json.encode(models.RoundValues(number, time, channels, lines, first.revision))
 
     def sensor_value(
         self, round: int, time_ms: int | None, revision: int, saved: Value
@@ -293,8 +296,11 @@ class Views:
     def time(self, round: int) -> str:
         return self._times.of_round(round)
 
+    def time_of(self, round: int, time_ms: int) -> str:
+        return self._times.of_record(round, time_ms)
+
     def time_ms(self, round: int) -> int:
-        return unix_ms(datetime.fromisoformat(self.time(round)))
+        return self._times.ms_of_round(round)
 
     def _head(self, decision: Decision) -> dict[str, Any]:
         return {
@@ -410,7 +416,10 @@ class Views:
 
 def values_in_roster(decision: Decision, site: Site) -> dict[int, Value]:
     """An earlier version could save another sensor's value, and a saved round never changes."""
-    saved = values_of(decision)
+    return _in_roster(values_of(decision), site)
+
+
+def _in_roster(saved: dict[int, Value], site: Site) -> dict[int, Value]:
     numbers = [sensor for sensor in saved if 0 <= sensor < site.sensors]
     return {sensor: saved[sensor] for sensor in compress(numbers, site.in_use(numbers).tolist())}
 

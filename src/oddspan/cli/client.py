@@ -141,6 +141,11 @@ def export(
     def rows() -> Iterable[tables.Row]:
         if late:
             return results.late_rows(name, start, end)
+        if name == "values":
+            values = results.values_between(
+                start, end, range(first, sys.maxsize if last is None else last + 1)
+            )
+            return tables.value_rows(values, results.meanings())
         if name not in ("events", "alarms"):
             return results.rows(name, wanted)
         # An action in a standstill, or a late verdict's alarm, is far from its round: both go by their times.
@@ -164,7 +169,7 @@ def export(
 
     tables.write_whole(file, write)
     print(printable(f"Wrote {out}"), file=sys.stderr)
-    if not late and next(results.late(start, end), None):
+    if not late and name != "values" and next(results.late(start, end), None):
         print("The log also holds late verdicts, which --late writes.", file=sys.stderr)
 
 

@@ -39,13 +39,16 @@ class ResultSource(Protocol):
     def rounds(self, wanted: range) -> Iterator[bytes]: ...
 
     def values(self, wanted: range) -> Iterator[bytes]:
-        """Here `wanted` may have a step."""
+        """At least one `RoundValues` for each round. Here `wanted` may have a step."""
 
     def histograms(self, wanted: range) -> Iterator[bytes]:
         """Of a few of these rounds, as `Histograms` or a wider model. It may have none."""
 
     def late(self, values: bool = False) -> Iterator[bytes]:
         """The late verdicts, or their `values`, in the order in which they were saved."""
+
+    def late_rounds(self) -> Iterator[int]:
+        """For each late verdict, the round with which its readings are served."""
 
     def events(self, first_round: int = 0, open_in: int = 0) -> Iterator[bytes]:
         """It may leave out those before the first round, and as `/api/events` does with `open_in`."""
@@ -104,6 +107,9 @@ class RunSource:
 
     def late(self, values: bool = False) -> Iterator[bytes]:
         """In a run one station judges every round, and in order."""
+        return iter(())
+
+    def late_rounds(self) -> Iterator[int]:
         return iter(())
 
     def events(self, first_round: int = 0, open_in: int = 0) -> Iterator[bytes]:

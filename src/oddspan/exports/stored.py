@@ -19,6 +19,7 @@ from oddspan.api.fetches import FetchViews
 from oddspan.api.long import whole
 from oddspan.api.models import Intervals, Overview
 from oddspan.api.periods import Periods
+from oddspan.api.readings import SavedReadings
 from oddspan.api.revisions import RevisionViews
 from oddspan.api.times import Times
 from oddspan.api.trends import with_histograms
@@ -26,6 +27,7 @@ from oddspan.errors import UserError
 from oddspan.log.database import StoreError
 from oddspan.log.decision import time_of
 from oddspan.log.fetches import HISTORY, SNAPSHOT, histories_of
+from oddspan.log.late import LATE
 from oddspan.log.reader import StoreReader
 from oddspan.log.record import RoundRecord
 from oddspan.log.revisions import read_history, read_revisions
@@ -76,6 +78,19 @@ class StoreSource:
             periods.turns = self._kept.histories.turns()
         return periods
 
+    @cached_property
+    def _readings(self) -> SavedReadings:
+        def times_ms(rounds: range) -> list[int]:
+            """They only place late verdicts, and a damaged round must not keep others from being read."""
+            stored = dict(self._reader.unchecked_times(rounds))
+            return [self._times.ms(number, stored.get(number)) for number in rounds]
+
+        readings = SavedReadings(self._reader, self._times, times_ms)
+        late = sum(number < self._tip.notes for number in self._reader.notes_named(LATE))
+        while readings.advance(self.saved(), late):
+            pass
+        return readings
+
     def _load_copy(self) -> None:
         """The station's copy of its index spares it most of the log, if it is of a beginning of that."""
         tried, self._tried_copy = self._tried_copy, True
@@ -102,7 +117,13 @@ class StoreSource:
         return map(whole, map(self._views.round, self._entries(wanted)))
 
     def values(self, wanted: range) -> Iterator[bytes]:
-        return map(self._views.values, self._entries(wanted))
+        with self._reading():
+            for entry in self._entries(wanted):
+                yield from self._views.values(self._readings.of_round(entry))
+
+    def late_rounds(self) -> Iterator[int]:
+        with self._reading():
+            return iter(self._readings.rounds)
 
     def histograms(self, wanted: range) -> Iterator[bytes]:
         return map(self._views.round_view, self._entries(with_histograms(wanted)))

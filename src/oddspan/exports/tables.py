@@ -75,12 +75,12 @@ class Meanings:
         }
         self._starts = [(each.round, each.revision) for each in revisions if each.round is not None]
 
-    def under(self, revision: int, channel: str) -> str | None:
-        return self._known.get((revision, channel))
+    def under(self, revision: int | None, channel: str) -> str | None:
+        return None if revision is None else self._known.get((revision, channel))
 
-    def in_round(self, round: int, channel: str) -> str | None:
+    def revision_of(self, round: int) -> int | None:
         begun = bisect_right(self._starts, round, key=lambda start: start[0])
-        return self.under(self._starts[begun - 1][1], channel) if begun else None
+        return self._starts[begun - 1][1] if begun else None
 
 
 def rows(rounds: Iterable[Round], table: Table, meanings: Meanings) -> Iterator[Row]:
@@ -114,11 +114,11 @@ def _flags(verdict: Verdict) -> Iterator[Row]:
             yield breach.limit, None, sensor, None, None, None
 
 
-def value_rows(rounds: Iterable[RoundValues], meaning: Callable[[int, str], str | None]) -> Iterator[Row]:
-    """`meaning` gives a channel's `values_are` in a round."""
+def value_rows(rounds: Iterable[RoundValues], meanings: Meanings) -> Iterator[Row]:
     for each in rounds:
+        revision = meanings.revision_of(each.round) if each.revision is None else each.revision
         for name, channel in each.channels.items():
-            are = meaning(each.round, name)
+            are = meanings.under(revision, name)
             for columns in zip(channel.sensors, channel.values, channel.distances, strict=True):
                 yield each.round, each.time, name, *columns, are
 

@@ -63,6 +63,10 @@ def is_late(note: Note) -> bool:
     return note.id.startswith(LATE)
 
 
+def encoded_verdict(note: Note) -> bytes:
+    return msgspec.msgpack.decode(note.body, type=_Late).decision
+
+
 def verdict_of(note: Note) -> Decision:
     """Its `round` is its tick. One under a revision that the log has lost is withheld in a refusal."""
-    return Decision.decode(msgspec.msgpack.decode(note.body, type=_Late).decision)
+    return Decision.decode(encoded_verdict(note))

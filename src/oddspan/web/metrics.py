@@ -129,11 +129,11 @@ async def _add_watched(scrape: _Scrape, station: WebService) -> None:
     watched = {each.place.name for each in await station.ask(station.views.watched)}
     if not watched or (last := station.watch.status.last_saved) is None:
         return
-    (body,) = await station.values.page(last, 1)
+    body = await asyncio.to_thread(station.sensor_values.own, last)
     units = {channel.name: channel.unit for channel in station.backend.site.channels}
     values: dict[tuple[str, ...], float] = {
         (sensor, name, units.get(name, "")): value
-        for name, channel in msgspec.json.decode(whole(body), type=RoundValues).channels.items()
+        for name, channel in msgspec.json.decode(body, type=RoundValues).channels.items()
         for sensor, value in zip(channel.sensors, channel.values, strict=True)
         if sensor in watched
     }

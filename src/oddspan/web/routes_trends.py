@@ -10,10 +10,11 @@ from oddspan.api.models import RoundValues, SensorValue, Trend, Watched
 from oddspan.api.periods import NEVER_MS
 from oddspan.api.times import unix_ms
 from oddspan.api.trends import POINTS
+from oddspan.log.decision import ranges
 from oddspan.web.actions import UNKNOWN, Key, Signed, nonce_for, save_once, sensor_number
 from oddspan.web.mistakes import Moment
 from oddspan.web.pages import JsonPage
-from oddspan.web.routes_rounds import MAX_PAGE, After, Limit
+from oddspan.web.routes_rounds import MAX_PAGE, After, AfterLate, Limit
 from oddspan.web.service import Station, answer
 from oddspan.web.turns import in_turn
 
@@ -30,9 +31,24 @@ class Pinning(Signed):
 
 @router.get("/values", response_model=list[RoundValues])
 async def values(station: Station, after: After = -1, limit: Limit = 100) -> Response:
-    """Every exact value that is saved, round by round. Only an empty page means that there are no more."""
+    """Every exact value that is saved, round by round, with those that late verdicts have added.
+
+    `limit` counts rounds. Only an empty page means that there are no more.
+    """
     await station.catch_up(after + 2)
-    return JsonPage(await station.values.page(after + 1, min(limit, MAX_PAGE)))
+    rounds = range(after + 1, station.watch.rounds)[: min(limit, MAX_PAGE)]
+    await station.sensor_values.take_late()
+    return JsonPage(await station.sensor_values.of_rounds(rounds))
+
+
+@router.get("/late/rounds", response_model=list[int])
+async def late_rounds(station: Station, after: AfterLate = -1, limit: Limit = 100) -> Response:
+    """For each late verdict, the round with which its readings are served. That is the nearest in time."""
+    station.require_serving()
+    await station.sensor_values.take_late()
+    return answer(
+        await in_turn(lambda: station.readings.rounds[after + 1 :][: min(limit, MAX_PAGE)].tolist())
+    )
 
 
 @router.get("/sensor/values", response_model=list[SensorValue], responses=UNKNOWN)
@@ -40,7 +56,9 @@ async def sensor_values(
     station: Station,
     name: str,
     after: After = -1,
-    limit: Annotated[int, Query(ge=0, description="At most 2,880 are given")] = MOST_VALUES,
+    limit: Annotated[
+        int, Query(ge=0, description="At most 2,880, and the rest of the last one's round")
+    ] = MOST_VALUES,
     since: Moment | None = None,
     until: Annotated[Moment | None, Query(description="Not included")] = None,
 ) -> Response:
@@ -49,12 +67,17 @@ async def sensor_values(
     sensor = await asyncio.to_thread(sensor_number, station, name)
 
     async def page() -> list[SensorValue]:
-        stretches = await station.ask(lambda index: index.rounds_with_values(sensor, after + 1))
+        valued = await station.ask(lambda index: index.rounds_with_values(sensor, after + 1))
+        saved, values = station.watch.rounds, station.sensor_values
+        await values.take_late()
+        span_ms = unix_ms(since) if since else -NEVER_MS, unix_ms(until) if until else NEVER_MS
+        spans = [(0, saved)]
         if since or until:
-            span_ms = unix_ms(since) if since else -NEVER_MS, unix_ms(until) if until else NEVER_MS
-            period = await asyncio.to_thread(station.periods.find, station.watch.rounds, *span_ms)
-            stretches = [range(max(a.start, b.start), min(a.stop, b.stop)) for a in stretches for b in period]
-        return await station.sensor_values.page(sensor, stretches, min(limit, MOST_VALUES))
+            period = await asyncio.to_thread(station.periods.find, saved, *span_ms)
+            late = await in_turn(station.readings.rounds_with_late, *span_ms)
+            spans = ranges((), [*late, *((each.start, each.stop) for each in period)])
+        wanted = [range(max(first, after + 1), stop) for first, stop in spans]
+        return await values.page(sensor, valued, wanted, span_ms, min(limit, MOST_VALUES))
 
     return answer(await station.up_to_date(page))
 
@@ -82,7 +105,8 @@ async def trend(
     span = range(stop)[-(rounds or POINTS) :]
     if seconds:
         span = await in_turn(station.trends.within, range(stop), seconds)
-    return answer(await in_turn(station.trends.trend, sensor, span, others))
+    await station.sensor_values.take_late()
+    return answer(await in_turn(station.trends.trend, sensor, span, others, seconds))
 
 
 @router.get("/watched", response_model=list[Watched])

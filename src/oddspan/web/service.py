@@ -22,6 +22,7 @@ from oddspan.api.downloads import Downloads
 from oddspan.api.headers import STALE
 from oddspan.api.models import Problem
 from oddspan.api.periods import BLOCK_ROUNDS, BlockTimes, Periods
+from oddspan.api.readings import SavedReadings
 from oddspan.api.revisions import RevisionViews
 from oddspan.api.trends import Trends, saved_entries
 from oddspan.api.users import Users
@@ -52,7 +53,7 @@ NEVER_STALE: Final = {
     *("/api/status", "/api/me", "/metrics", "/api/pending", "/api/pending/alarms"),
     # These give what never changes, and catch up before they deny anything.
     *("/api/rounds", "/api/rounds/{number}", "/api/rounds/{number}/view", "/api/stream", "/api/late"),
-    *("/api/values", "/api/late/values", "/api/sensor/values", "/api/revisions/{number}/{file}"),
+    *("/api/late/values", "/api/revisions/{number}/{file}"),
     # These always catch up.
     *("/api/period", "/api/users"),
 }
@@ -68,15 +69,18 @@ class WebService:
         self.options = options
         self.alerting = alerting
         self.watch, times = alerting.watch, alerting.times
-        self.periods = Periods(lambda rounds: times.ms_of(saved_entries(backend, rounds)))
+
+        def times_ms(rounds: range) -> list[int]:
+            return times.ms_of(saved_entries(backend, rounds))
+
+        self.periods, self.readings = Periods(times_ms), SavedReadings(backend, times, times_ms)
         self.rounds = RenderedRounds(backend, self.watch, self.views.round)
         self.ranged_rounds = RenderedRounds(backend, self.watch, partial(self.views.round, ranges=True))
         self.round_views = RenderedRounds(backend, self.watch, self.views.round_view)
         self.tallies = RenderedRounds(backend, self.watch, self.views.tally)
-        self.values = RenderedRounds(backend, self.watch, self.views.values)
         self.downloads = Downloads(backend.notes)
-        self.trends = Trends(backend, self.views, self.downloads)
-        self.sensor_values = SensorValues(backend, self.watch, self.views, options.folder)
+        self.trends = Trends(backend, self.views, self.downloads, self.readings)
+        self.sensor_values = SensorValues(backend, self.watch, self.views, self.readings, options.folder)
         self.uncompared = UncomparedSensors(backend, self.watch)
         self.users = Users(backend, self.watch)
         self.charts = ChartCache()
