@@ -9,8 +9,10 @@ import weakref
 from collections import Counter
 from datetime import UTC, datetime, timedelta, timezone
 from pathlib import Path
-from tempfile import TemporaryDirectory
+from tempfile import TemporaryDirectory, mkdtemp
 from typing import NamedTuple
+
+from msgspec import structs
 
 from harness.log.stations import BrokenPromise, Stations
 from oddspan.log.decision import Decision
@@ -210,14 +212,15 @@ def _looks_sound(had, records, first):
     return earlier[-1].zone == last.zone and both == [each[:2] for each in had[-len(both) :]]
 
 
-def answer(rig, site, record):
+def answer(rig, site, record, rewind=False):
     """As an operator who knows the right record: by the question's own words, if they offer that."""
     rounds = len(rig.stations.rounds)
     offered = [
         Stated(int(first), int(again or rig.stated.answer)) for first, again in ANSWER.findall(rig.question)
     ]
     right = [each for each in offered if max(rounds - each.first_round, 0) == record]
-    rig.stated = right[0] if right else Stated(rounds - record, rig.stated.answer + 1)
+    stated = right[0] if right else Stated(rounds - record, rig.stated.answer + 1)
+    rig.stated = structs.replace(stated, rewind=rewind)
     if rig.place(site):
         raise BrokenPromise("the answer was not taken")
     return bool(right)
@@ -278,4 +281,51 @@ def live(seed, folder):
         had = records[:stop] if stop > right else had
         vouched = records[:stop]
         logger.live_on()
+    return seen
+
+
+def go_back_and_forth(seed, folder):
+    """Downloads of a sound logger in any order, with gaps that get filled, and hosts that lose their tally.
+
+    What goes unasked must play no time again and pass over no new reading. A plain download must go unasked.
+    """
+    rng, rig, seen = random.Random(seed), Rig(seed), Counter()
+    gaps, heard = {*rng.sample(range(200), 20)}, set()
+    last = latest = -1
+    begun, has_tally = 200, True
+    for _ in range(rng.randint(4, 9)):
+        first = max(
+            rng.choice([last + 1, latest + 1, last - rng.randrange(12), rng.randrange(latest + 20)]), 0
+        )
+        ids = range(first, rng.choice([first, max(first, min(last, first + 30))]) + rng.randint(3, 12))
+        gaps -= {*rng.sample(sorted(gaps), min(len(gaps), rng.choice([0, 0, 6])))} - {last}
+        rows = [(f"{DAY + id * STEP:%F %T}", id, "" if id in gaps else 1, 0) for id in ids]
+        readings = {(id, "A") for id in ids} | {(id, "B") for id in ids if id not in gaps}
+        if last >= 0 and rng.random() < 0.12:
+            rig.tallies, has_tally = FileTallies(Path(mkdtemp(dir=folder))), False
+            seen["lost tally"] += 1
+        site = write_download(folder, "time", rows, "interval_seconds = 600")
+        record = sum(id <= last for id in ids)
+        is_behind = (last < latest and ids[0] <= latest) or ids[-1] < last
+        is_filled = any(begun <= id <= last for id, _ in readings - heard)
+        if rig.place(site):
+            if has_tally and not (is_behind or is_filled):
+                raise BrokenPromise(f"{ids} after {last} was asked about: {rig.question}")
+            seen["behind" if is_behind else "filled in" if is_filled else "asked without a tally"] += 1
+            record = rng.choice([0, min(record, len(ids) - 1)])
+            answer(rig, site, record)
+        else:
+            seen["unasked"] += 1
+            if (ids[record:] and ids[record] <= latest) or is_filled:
+                raise BrokenPromise(f"{ids} after {last}, with {latest} played, was not asked about")
+        before, stop = (
+            len(rig.played()),
+            rng.choice([len(ids), rng.randint(min(record + 1, len(ids)), len(ids))]),
+        )
+        rig.play(ids, stop)
+        if (played := rig.played()[before:]) != [*ids[record:stop]]:
+            raise BrokenPromise(f"{played} of {ids} were played after {last}")
+        heard |= {each for each in readings if each[0] < ids[0] + stop}
+        last = played[-1] if played else last
+        latest, begun = max(latest, last), min([begun, *played])
     return seen

@@ -5,6 +5,7 @@ import shutil
 import subprocess
 from datetime import UTC, datetime, timedelta
 from functools import partial
+from itertools import chain
 
 import pytest
 
@@ -41,9 +42,9 @@ def download(site, records, stamp=str, heading="time"):
     (site.folder / "readings.csv").write_text(header + "".join(rows))
 
 
-def play(processes, site, data, enough, answer=None):
+def play(processes, site, data, enough, answer=None, more=()):
     """With an `answer`, `up` must first ask, and offer that record."""
-    options = ["--no-spare", "--speed", 60]
+    options = ["--no-spare", "--speed", 60, *more]
     if answer is not None:
         with pytest.raises(UserError, match=f"add --from {answer} to this command"):
             serving(load_site(site.folder, lenient=True), data, UpOptions(), print).__enter__()
@@ -57,6 +58,10 @@ def play(processes, site, data, enough, answer=None):
 
 def date_of(round):
     return datetime.fromisoformat(round["time"])
+
+
+def is_of(time, round):
+    return date_of(round) == time
 
 
 def judged(site, rounds):
@@ -494,6 +499,17 @@ def test_an_older_download_is_not_played_and_costs_the_next_nothing(site, up_to)
         download(site, records)
         rounds = up_to(records[-1], answer)
     assert [*map(date_of, rounds)] == records and judged(site, rounds)[-1] == records[-1]
+
+
+def test_a_download_behind_the_latest_played_time_is_asked_about_until_the_log_is_rewound(
+    site, tmp_path, processes
+):
+    files = times(NEXT_DAY, 3), *(times(DAY + timedelta(hours=hour), 3) for hour in range(3))
+    for records, answer, more in zip(files, (None, 0, 0, None), ((), (), ["--rewind"], ()), strict=True):
+        download(site, records)
+        rounds = play(processes, site, tmp_path / "data", partial(is_of, records[-1]), answer, more)
+    assert [date_of(each) for each in rounds if each["status"] != "refused"][-1] == files[-1][-1]
+    assert sorted({*map(date_of, rounds)} & {*chain(*files)}) == sorted(chain(*files))
 
 
 def test_the_first_start_on_a_log_without_revisions_plays_another_download_whole(tmp_path, processes):

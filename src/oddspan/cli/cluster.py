@@ -182,6 +182,10 @@ def up(
             " With --feed: the time before which records are passed over.",
         ),
     ] = None,
+    rewind: Annotated[
+        bool,
+        typer.Option("--rewind", help="With --from: forget the later times that a misdated file has played."),
+    ] = False,
     feed: Annotated[
         list[str] | None,
         typer.Option(
@@ -198,6 +202,8 @@ def up(
     from oddspan.feed.sources import FeedOptions
     from oddspan.launch.up import UpOptions
 
+    if rewind and (feed or from_record is None):
+        raise UserError("--rewind goes with --from, for a readings file")
     fed = None
     if feed:
         if hosts or seed or speed != 1:
@@ -221,6 +227,7 @@ def up(
         from_record,
         tuple(alertmanager or ()),
         fed,
+        rewind,
     )
     with _until_stopped(), _serving(site, data, options):
         while True:

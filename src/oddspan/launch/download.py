@@ -24,7 +24,12 @@ from oddspan.station.downloads import PlacingNotes
 
 
 def answer_for(
-    history: History, folder: Path, cluster: Cluster, named: str | None, tell: Callable[[str], None]
+    history: History,
+    folder: Path,
+    cluster: Cluster,
+    named: str | None,
+    tell: Callable[[str], None],
+    rewind: bool = False,
 ) -> Stated:
     """What the hosts need in the cluster file. `named` is `--from`. Raises UserError with the question."""
     (end, last_loss), stated = _log_end(folder), Stated()
@@ -43,7 +48,7 @@ def answer_for(
             joining.require_temperatures(end.placing.first_round)
     if named is not None and stated.first_round is None:
         tell("Note: --from is not used, as it is not in doubt which record comes next")
-    return stated
+    return stated if stated.first_round is None else structs.replace(stated, rewind=rewind)
 
 
 def _answer(joining: Joining, named: str | None, tell: Callable[[str], None]) -> tuple[int, Stated]:
@@ -53,7 +58,7 @@ def _answer(joining: Joining, named: str | None, tell: Callable[[str], None]) ->
             tell(f"Note: {place.note}")
         return place.first_round, Stated()
     if named is None:
-        raise UserError(joining.question(lambda record: f"add --from {record} to this command"))
+        raise UserError(joining.question(lambda record: f"add --from {record} to this command", "--rewind"))
     place = joining.going_on_with(_record(named, joining.records, joining.dated))
     tell(f"Note: {place.note}")
     return place.first_round, Stated(place.first_round, joining.used.answer + 1)
@@ -100,8 +105,7 @@ def _log_end(folder: Path) -> tuple[LogEnd, int]:
             reader = StoreReader(folder / station)
             notes, saved = PlacingNotes(reader), reader.head()[1].saved.rounds
             notes.read()
-            due = pending(reader)
-            ends.append((notes.with_untallied(notes.end(saved, due), saved, due), reader.disks().last_loss))
+            ends.append((notes.end(saved, pending(reader)), reader.disks().last_loss))
     return max(ends, key=lambda each: (each[0].placings, each[0].rounds))
 
 

@@ -48,6 +48,7 @@ class UpOptions:
     alertmanagers: tuple[str, ...] = ()
     feed: FeedOptions | None = None
     """It takes the place of the hosts."""
+    rewind: bool = False
 
 
 @contextmanager
@@ -69,8 +70,10 @@ def serving(site: Site, folder: Path, options: UpOptions, tell: Callable[[str], 
             tell(f"Note: {note}")
         feed = options.feed.arguments(folder / "mqtt-password") if options.feed else []
         if not feed:
-            stated = answer_for(history, folder, cluster, options.from_record, tell)
-            cluster = structs.replace(cluster, first_round=stated.first_round, answer=stated.answer)
+            stated = answer_for(history, folder, cluster, options.from_record, tell, options.rewind)
+            cluster = structs.replace(
+                cluster, first_round=stated.first_round, answer=stated.answer, rewind=stated.rewind
+            )
         description = folder / "cluster.json"
         description.unlink(missing_ok=True)
         try:

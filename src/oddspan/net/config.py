@@ -168,6 +168,8 @@ class Cluster(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=Tru
     """The round of the readings file's first record, if the hosts have asked. It counts for one file."""
     answer: Annotated[int, Meta(ge=0, le=2**32)] = 0
     """A new value makes the same `first_round` count for another file."""
+    rewind: bool = False
+    """With that answer, the later times that a misdated file has played are forgotten."""
     placed: str = ""
     """Not used. It is in the data folders that 0.3.0's `up` wrote."""
 

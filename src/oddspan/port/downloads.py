@@ -1,4 +1,4 @@
-"""What hosts and stations say of readings files. Only hosts can read a checksum or a bookmark.
+"""What hosts and stations say of readings files. Only hosts can check a checksum or a bookmark.
 
 A host with a file first reports `Waiting`, and each station answers with the `LogEnd`. If the file begins
 with the one that is placed, the host plays it there. Otherwise it offers the leader a new `Placing`, or has
@@ -21,6 +21,8 @@ class Stated(Struct, frozen=True, array_like=True):
 
     first_round: FirstRound | None = None
     answer: _Count = 0
+    rewind: bool = False
+    """The later times that have been played were wrong, and are to be forgotten."""
 
 
 class File(Struct, frozen=True, array_like=True):
@@ -91,10 +93,9 @@ class LogEnd(Struct, frozen=True, array_like=True):
     vacant: bool = False
     """It would save a new one, as no host plays the last and no verdict is pending."""
     untallied: tuple[tuple[bytes, bool, int | None], ...] = ()
-    """If 0.4.0 made the bookmark: those of the last rounds, each with whether it had every reading.
-
-    If any sensor told that it had none, there follows how many may have had one.
-    """
+    """Only version 2 of the protocol fills this, and nothing reads it."""
+    latest: bytes = b""
+    """The bookmark with the latest date that any file before the last placing has played."""
 
 
 class Waiting(Struct, frozen=True, array_like=True, tag="waiting"):

@@ -109,6 +109,8 @@ class RecordBookmarks:
         self.roster, self._zones = roster.revision, contents.zones
         self.terms, self._has_spare_values = terms_of_use(in_force), contents.has_spare_values
         self._temperatures = site.thermometers.fingerprint() if site.thermometers else None
+        self._needs_temperatures = bool(np.any(in_force.gauges.roster.per_kelvin))
+        self._has_ranges = any(each.range for each in in_force.gauges.settings.channels)
         self._start_ms = 1000 * dating.start.timestamp() if dating.start else 0
         self.interval_ms = 1000 * dating.interval_s
         gauges, self._early_ms = roster.gauges.read_by(site.reads_by), contents.early_us // 1000
@@ -204,10 +206,18 @@ class RecordBookmarks:
 
     def adds_nothing(self, stop: int, mark: Bookmark) -> bool:
         """Whether the bookmark alone shows that no reading was filled in before `stop`, which follows it."""
+        if not self.has_temperatures_of(mark):
+            return False
         if self.begins_with(mark.count, mark.running):
             return True
-        is_within = self.time_ms(0) >= mark.time_ms - (mark.steady_ms or 0)
+        # A value that was out of range may have been mended.
+        steady_ms = 0 if self._has_ranges else mark.steady_ms or 0
+        is_within = self.time_ms(0) >= mark.time_ms - steady_ms
         return is_within and stop - 1 in self.like(mark) and not self._steady_from(stop - 1)
+
+    def has_temperatures_of(self, mark: Bookmark) -> bool:
+        """Whether it has the very file of them that was played, or needs none. No checksum covers them."""
+        return not self._needs_temperatures or self._temperatures == mark.temperatures
 
     def begins_with(self, count: int, running: int) -> bool:
         """Whether its first so many records have that running checksum."""
@@ -247,6 +257,7 @@ class RecordBookmarks:
             return None
         if self._gives(mark, mark.taken_ms, self.timeline.interval_us):
             return alike[0] + 1 if alike else later
+        later += self._is_at(later, mark) and later < len(self)  # The played file ended before that time.
         # Rows that the played file did not yet have may stand in for empty cells.
         if mark.late_us is None or alike or not self._follows(later, mark):
             return None

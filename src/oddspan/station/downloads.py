@@ -6,6 +6,7 @@ read otherwise. The log saves each id once, so every station has the same. `net.
 A restored log gets back the placing that the hosts play. Any that it has lost before that one are void.
 """
 
+import math
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from itertools import chain, islice, takewhile
@@ -22,8 +23,8 @@ from oddspan.log.reader import StoreReader
 from oddspan.log.record import Note, is_placeholder
 from oddspan.log.status import ReplicaStatus
 from oddspan.log.values import sensors_with_values
-from oddspan.migration.untallied import is_untallied
 from oddspan.port.downloads import LogEnd, Placing, Playing, Stated, Unmarked, Waiting
+from oddspan.site.bookmarks import Bookmark
 
 GATHER_S: Final = 3.0
 """An offer waits this long for the other hosts, which may have begun later rounds."""
@@ -31,16 +32,6 @@ KEPT_BOOKMARKS: Final = 1000
 SEARCHED_ROUNDS, SHOWN_ROUNDS = 2000, 32
 """In a log without bookmarks, so many of the last rounds are searched for so many that hold values."""
 OTHER_FILE: Final = "its readings are not another host's; restart both on one file"
-
-
-def _as_untallied(decision: Decision) -> tuple[bytes, bool, int | None]:
-    if not decision.no_reading:
-        return decision.bookmark, decision.status == "complete", None
-    return (
-        decision.bookmark,
-        False,
-        decision.covered + sum(stop - start for start, stop in decision.unreached),
-    )
 
 
 class PlacingNotes:
@@ -52,7 +43,10 @@ class PlacingNotes:
         self.placing: Placing | None = None
         """The last, unless it is void."""
         self._stated: Stated | None = None
-        self._updates = 0
+        self._updates = self._placed_at = 0
+        self._stretches: list[tuple[int, int]] = []
+        """The rounds between two placings, until `_latest` has looked into them."""
+        self._latest_found = b""
 
     @property
     def next_id(self) -> str:
@@ -65,12 +59,15 @@ class PlacingNotes:
     def read(self) -> None:
         while note := self._reader.note(self.next_id):
             self.count, self._updates, self.placing = self.count + 1, 0, None
-            placing = _placing_in(note)
+            self._stretches.append((self._placed_at, note.rounds_before))
+            self._placed_at, placing = note.rounds_before, _placing_in(note)
             if (
                 placing
                 and placing.number == self.count
                 and (placing.restored or placing.rounds == note.rounds_before)
             ):
+                if placing.stated.rewind and placing.stated != self._stated:
+                    self._stretches, self._latest_found = [], b""
                 self.placing, self._stated = placing, placing.stated
         while self.placing and (note := self._reader.note(self.update_id)):
             self._updates += 1
@@ -84,7 +81,9 @@ class PlacingNotes:
         unmarked = saved
         for decision in chain(due, takewhile(lambda each: each.placing, self._backwards(0, saved))):
             if decision.bookmark:
-                return structs.replace(end, bookmark=decision.bookmark, marked_by=decision.placing)
+                return structs.replace(
+                    end, bookmark=decision.bookmark, marked_by=decision.placing, latest=self._latest()
+                )
             unmarked = min(unmarked, decision.round)
         rounds = islice(chain(() if self.count else due, self._backwards(0, unmarked)), SEARCHED_ROUNDS)
         if (last := next(rounds, None)) is None:
@@ -95,16 +94,14 @@ class PlacingNotes:
         shown = last, *valued[::step][:SHOWN_ROUNDS]
         return structs.replace(end, unmarked=Unmarked(tuple(each.encode() for each in shown), sample))
 
-    def with_untallied(self, end: LogEnd, saved: int, pending: Sequence[Decision] = ()) -> LogEnd:
-        """That end, for a host that is to place a next file. This can take long."""
-        if end.untallied or not is_untallied(end.bookmark):
-            return end
-        due = (each for each in reversed(pending) if each.placing >= self.count)
-        rounds = islice(chain(due, self._backwards(0, saved)), SEARCHED_ROUNDS)
-        marks = map(_as_untallied, rounds)
-        return structs.replace(
-            end, untallied=tuple(each for each in marks if each[0]) or ((end.bookmark, False),)
-        )
+    def _latest(self) -> bytes:
+        """A file's times only rise, so it is the last bookmark before some placing."""
+        while self._stretches:
+            rounds = takewhile(lambda each: each.placing, self._backwards(*self._stretches[-1]))
+            last = next((each.bookmark for each in rounds if each.bookmark), b"")
+            self._latest_found = max(self._latest_found, last, key=_date_ms)
+            self._stretches.pop()
+        return self._latest_found
 
     def _backwards(self, start: int, stop: int) -> Iterator[Decision]:
         for number in reversed(range(start, stop)):
@@ -116,6 +113,11 @@ class PlacingNotes:
         while note := self._reader.note(f"played-{count}"):
             body, count = b"" if is_placeholder(note) else note.body, count + 1
         return body
+
+
+def _date_ms(bookmark: bytes) -> float:
+    mark = msgspec.msgpack.decode(bookmark, type=Bookmark) if bookmark else None
+    return mark.time_ms if mark and mark.zone is not None else -math.inf
 
 
 def _placing_in(note: Note) -> Placing | None:
@@ -161,9 +163,6 @@ class Placer:
         settled = status.saving and status.duty is not None and status.duty.next_round <= status.rounds
         vacant = leads and settled and not status.pending and not self._playing
         self._end = structs.replace(self._end, leads=leads, vacant=vacant)
-        if vacant and self._held:
-            with suppress(StoreError):
-                self._end = notes.with_untallied(self._end, status.rounds)
         if (before.placings, before.placing) != (self._end.placings, self._end.placing):
             self._choose()
 

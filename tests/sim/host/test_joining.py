@@ -437,20 +437,11 @@ def test_loggers_lives_show_a_planted_bug(tmp_path, bug):
             live(seed, tmp_path)
 
 
-@known_issue("it equals a true next download in every byte")
-def test_the_last_file_with_later_times_and_other_values_is_not_played_again(tmp_path):
-    rig = after(tmp_path, file(range(9)))
-    site, _ = file(range(9), lambda id: plain(id + 72), value=lambda id: 1.5 * id + 0.25)(tmp_path / "second")
-    question = rig.place(site)
-    with symptom():
-        assert question
-
-
 @pytest.mark.parametrize("judged", [True, False])
 def test_filled_in_readings_are_asked_about_though_the_host_has_lost_its_folder(tmp_path, judged):
     rig = after(tmp_path, file(range(9), value=lacking(5)))
     rig.tallies, (site, ids) = FileTallies(tmp_path), file(range(3, 20))(tmp_path / "second")
-    assert "lost their tally" in (rig.place(site) or "")
+    assert "have no tally" in (rig.place(site) or "")
     assert answer(rig, site, 0 if judged else 6)
     rig.play(ids, len(ids))
     assert rig.played() == [*range(9), *range(3 if judged else 9, 20)]
@@ -465,7 +456,7 @@ def test_a_host_that_came_back_without_its_folder_asks_about_the_files_that_it_h
     rig.play(ids, 2)
     rig.tallies = FileTallies(tmp_path)
     assert rig.place(site) is None
-    assert "lost their tally" in rig.place(file(range(3, 20))(tmp_path / "last")[0])
+    assert "have no tally" in rig.place(file(range(3, 20))(tmp_path / "last")[0])
 
 
 @pytest.mark.parametrize(("gaps", "first"), [([], 3), ([2], 3), ([5], 0), ([7], 8), (range(7), 9)])
@@ -493,20 +484,25 @@ def test_filled_in_readings_are_asked_about_though_only_an_earlier_release_playe
     assert question
 
 
-def test_a_gap_that_an_earlier_release_played_is_offered_to_be_played_from(tmp_path):
+def test_a_gap_that_an_earlier_release_played_can_be_played_from(tmp_path):
     rig, (site, ids) = after_an_earlier_release(tmp_path), file(range(3, 20))(tmp_path / "second")
-    assert rig.place(site) and answer(rig, site, 2)
+    assert rig.place(site)
+    answer(rig, site, 2)
     rig.play(ids, len(ids))
     assert rig.played() == [*range(9), *range(5, 20)]
 
 
-@pytest.mark.parametrize(("first", "last"), [*product([9, 10, 11], [30, 31, 32])])
-def test_a_fast_logger_s_sound_overlap_goes_on_unasked_after_an_earlier_release(tmp_path, first, last):
+@pytest.mark.parametrize(("first", "last"), [*product([0, 9, 10, 11], [29, 30, 31, 32])])
+def test_a_fast_logger_s_overlaps_get_at_most_one_question_after_an_earlier_release(tmp_path, first, last):
     def played(folder):
         return (site := every_ten_seconds(range(last + 1))(folder)[0]), records_of(site)
 
     rig = after_an_earlier_release(tmp_path, played)
-    assert rig.place(every_ten_seconds(range(first, 62))(tmp_path / "second")[0]) is None
+    before, ids = rig.played(), records_of(site := every_ten_seconds(range(first, 62))(tmp_path / "next")[0])
+    assert not rig.place(site) or answer(rig, site, sum(id <= before[-1] for id in ids))
+    rig.play(ids, len(ids))
+    assert rig.played() == before + [id for id in ids if id > before[-1]]
+    assert rig.place(every_ten_seconds(range(first + 1, 99))(tmp_path / "last")[0]) is None
 
 
 def test_a_gap_that_an_earlier_release_played_is_asked_about_when_a_later_download_fills_it(tmp_path):
@@ -567,13 +563,18 @@ def test_a_fast_logger_s_gap_in_the_last_played_row_costs_no_question(tmp_path, 
     assert rig.place(with_gaps(tmp_path, range(first, 60), {"B": [29]}, 10)) is None
 
 
-@known_issue("the rest of a played round is judged only by playing all of it again")
 def test_a_download_that_completes_the_last_played_round_goes_on_unasked(tmp_path):
     rig = after(tmp_path, lambda folder: (with_gaps(folder, range(31), {"B": [29, 30]}, 10), range(11)))
-    question = rig.place(with_gaps(tmp_path, range(60), {"B": [29, 30]}, 10))
-    assert question is None or f"{FILLED_IN} 10," in question
-    with symptom():
-        assert question is None
+    for _ in range(2):
+        site = with_gaps(tmp_path, range(37), {"B": [29, 30]}, 10)
+        assert rig.place(site) is None
+    np.testing.assert_array_equal(rest_of_b(rig, site), [31, 33, 36])
+    np.testing.assert_array_equal(site.values([0])(11), [np.nan])
+
+
+def test_an_earlier_reading_that_is_filled_into_the_last_played_round_is_asked_about(tmp_path):
+    rig = after(tmp_path, lambda folder: (with_gaps(folder, range(31), {"B": [29, 30]}, 10), range(11)))
+    assert f"{FILLED_IN} 10," in rig.place(with_gaps(tmp_path, range(37), {"B": [30, 31]}, 10))
 
 
 def rest_of_b(rig, site):
@@ -899,35 +900,25 @@ def test_a_fast_logger_s_filled_in_temperatures_are_asked_about_on_a_shifted_gri
     assert question
 
 
-@pytest.mark.parametrize(("first", "gaps"), [(0, []), (0, [5]), (3, [5]), (9, [5])])
+@pytest.mark.parametrize(("first", "gaps"), [(0, []), (0, [5]), (3, [5]), (8, [5]), (9, [5])])
 def test_a_grown_file_that_only_an_earlier_release_played_is_asked_about_if_filled_in(tmp_path, first, gaps):
     rig = after_an_earlier_release(tmp_path)
     question = rig.place(site := file(ids := range(first, 20), value=lacking(*gaps))(tmp_path / "second")[0])
-    assert bool(question) == (not first and not gaps)
-    assert not question or answer(rig, site, 9)
+    assert bool(question) == (first == 3 or not gaps)
+    assert not question or answer(rig, site, ids.index(9))
     rig.play(ids, len(ids))
-    ids = range(25)
+    ids = range(first, 25)
     assert rig.place(file(ids, value=lacking(*gaps))(tmp_path / "second")[0]) is None
     rig.play(ids, len(ids))
-    assert rig.played() == [*ids]
+    assert rig.played() == [*range(25)]
 
 
-@known_issue("the rest of a played round is judged only by playing all of it again")
 def test_a_file_of_staggered_loggers_that_has_only_grown_goes_on_unasked(tmp_path):
     rig = after(tmp_path, lambda folder: (staggered(folder, range(6), 30, "interval_seconds = 30"), range(7)))
-    question = rig.place(staggered(tmp_path, range(12), 30, "interval_seconds = 30"))
-    assert question is None or f"{FILLED_IN} 6," in question
-    with symptom():
-        assert question is None
-
-
-@pytest.mark.parametrize("stop", [30, 31, 32])
-def test_a_fast_logger_s_grown_file_goes_on_unasked_after_an_earlier_release(tmp_path, stop):
-    def first(folder):
-        return (site := every_ten_seconds(range(stop))(folder)[0]), records_of(site)
-
-    rig = after_an_earlier_release(tmp_path, first)
-    assert rig.place(every_ten_seconds(range(60))(tmp_path / "second")[0]) is None
+    site = staggered(tmp_path, range(12), 30, "interval_seconds = 30")
+    assert rig.place(site) is None
+    np.testing.assert_array_equal(rest_of_b(rig, site), [*range(6, 12), np.nan])
+    np.testing.assert_array_equal([site.values([2])(number)[0] for number in (7, 8)], [np.nan, 6])
 
 
 @pytest.mark.parametrize(
@@ -961,10 +952,10 @@ def test_unplayed_records_before_played_times_are_told_of_with_a_way_to_play_eac
     rig = after(tmp_path, file(range(12, 16)))
     play_late(rig, *file(range(8))(tmp_path))
     question = rig.place(file(range(20))(tmp_path)[0])
-    assert "never played: 4, from record 8" in question and "ends with record 11," in question
-    assert rig.place(file(range(12))(tmp_path)[0]) is None
+    assert "8 of this one's next records" in question and "first play a copy" in question
+    assert rig.place(site := file(range(12))(tmp_path)[0]) and answer(rig, site, 8)
     rig.play(range(12), 12)
-    assert "never played" not in rig.place(site := file(range(20))(tmp_path)[0])
+    assert rig.place(site := file(range(20))(tmp_path)[0])
     assert answer(rig, site, 16)
     rig.play(range(20), 20)
     assert sorted(rig.played()) == [*range(20)]
@@ -1076,7 +1067,7 @@ def test_after_an_earlier_release_and_a_late_download_an_offered_answer_plays_ea
     answer(rig, site, 2)
     rig.play(range(2, 8), 6)
     site, ids = file(range(9, 15))(tmp_path)
-    assert "may have played the times of 3 of" in rig.place(site) and answer(rig, site, 3)
+    assert "3 of this one's next records" in rig.place(site) and answer(rig, site, 3)
     rig.play(ids, len(ids))
     assert sorted(rig.played()) == [*range(4, 15)]
     assert rig.place(file(range(9, 20))(tmp_path)[0]) is None

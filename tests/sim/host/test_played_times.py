@@ -1,20 +1,21 @@
 """A next download is held against what was played, and against nothing else."""
 
+from collections import Counter
 from itertools import product
 from unittest.mock import patch
 
 import pytest
 from msgspec import structs
 
-from harness.downloads import DAY, STEP, Rig, answer, write_download
-from harness.known import cases, known_issue, symptom
+from harness.downloads import DAY, STEP, Rig, answer, go_back_and_forth, write_download
+from harness.log.stations import BrokenPromise
 from oddspan.sim.host.tally import FileTallies
 from oddspan.site.bookmarks import RecordBookmarks
 from oddspan.site.history import History
 from oddspan.site.load import load_site
+from oddspan.station.downloads import PlacingNotes
 
 AHEAD = range(50_000, 50_010)
-PLACED = known_issue("a host that joins the placed file is not sent the rounds of 0.4.0")
 
 
 def download(folder, ids, railed=(), limit=20_000, sensors="ABC"):
@@ -59,23 +60,24 @@ def without_a_tally(folder, *files, is_earlier=True):
 
 @pytest.mark.parametrize("is_earlier", [True, False], ids=["upgrade", "lost folder"])
 @pytest.mark.parametrize("files", [[AHEAD], [range(10), AHEAD]], ids=["only", "last"])
-def test_a_misdated_file_without_a_tally_stops_no_later_download(tmp_path, files, is_earlier):
+def test_a_misdated_file_stops_no_later_download_once_the_operator_has_rewound(tmp_path, files, is_earlier):
     rig = without_a_tally(tmp_path, *files, is_earlier=is_earlier)
-    play_whole(rig, tmp_path, range(10, 20))
+    play_whole(rig, tmp_path, range(10, 15))
+    site = download(tmp_path, ids := range(15, 20))
+    assert "was wrong, add rewind = true" in rig.place(site)
+    answer(rig, site, 0, rewind=True)
+    rig.play(ids, len(ids))
     for ids in range(18, 30), range(18, 40), range(50, 60):
         assert rig.place(download(tmp_path, ids)) is None
         rig.play(ids, len(ids))
     assert rig.played()[-40:] == [*range(10, 40), *range(50, 60)]
 
 
-@pytest.mark.parametrize(
-    "ids", cases([range(40), range(10, 40), range(25, 40)], PLACED, range(10, 40)), ids=str
-)
+@pytest.mark.parametrize("ids", [range(40), range(10, 40), range(25, 40)], ids=str)
 def test_times_that_an_earlier_release_played_before_a_late_download_are_not_played_again(tmp_path, ids):
     rig = without_a_tally(tmp_path, range(10), range(20, 30), range(10, 20))
     question = rig.place(site := download(tmp_path, ids))
-    with symptom():
-        assert question
+    assert question
     assert answer(rig, site, ids.index(30))
     rig.play(ids, len(ids))
     assert sorted(rig.played()) == [*range(40)]
@@ -85,28 +87,24 @@ def test_times_that_an_earlier_release_played_before_a_late_download_are_not_pla
 def test_those_times_are_still_known_after_a_second_late_download(tmp_path):
     rig = without_a_tally(tmp_path, range(10), range(20, 30), range(10, 15))
     play_whole(rig, tmp_path, range(15, 20))
-    assert "played the times of 10 of" in rig.place(download(tmp_path, range(18, 40)))
+    assert "10 of this one's next records" in rig.place(download(tmp_path, range(18, 40)))
 
 
-@PLACED
 def test_those_times_are_still_known_after_an_upgrade_beside_the_late_download(tmp_path):
     rig = without_a_tally(tmp_path, range(10), range(20, 30), range(10, 20))
     assert rig.place(download(tmp_path, range(10, 20))) is None
     question = rig.place(download(tmp_path, range(18, 40)))
-    with symptom():
-        assert question
+    assert question
 
 
-@known_issue("without a tally, the log's last bookmark shows only its own file")
 def test_times_before_the_last_file_of_a_lost_tally_are_asked_about_after_a_late_download(tmp_path):
     rig = without_a_tally(tmp_path, range(20, 30), range(30, 40), is_earlier=False)
     play_whole(rig, tmp_path, range(10, 15))
     question = rig.place(download(tmp_path, range(15, 25)))
-    with symptom():
-        assert question
+    assert question
 
 
-@pytest.mark.parametrize(("first", "is_mended"), cases(product([0, 2], [True, False]), PLACED, (0, True)))
+@pytest.mark.parametrize(("first", "is_mended"), [*product([0, 2], [True, False])])
 def test_temperatures_that_an_earlier_release_lacked_are_asked_about_once_mended(tmp_path, first, is_mended):
     rig, ids, warm = Rig(), range(first, 20), [id for id in range(20) if id != 4]
     decide = rig.stations.decide
@@ -118,8 +116,7 @@ def test_temperatures_that_an_earlier_release_lacked_are_asked_about_once_mended
         rig.play(range(10), 10)
     rig.tallies = FileTallies(tmp_path)
     question = rig.place(heated(tmp_path, ids, ids if is_mended else warm))
-    with symptom():
-        assert bool(question) == is_mended
+    assert bool(question) == (is_mended or first > 0)
 
 
 @pytest.mark.parametrize("texts", [("Mar 1", "Mar 2", "Mar 3"), ("Anna", "Ben", "Carl")])
@@ -144,11 +141,8 @@ def test_a_lone_record_s_temperatures_are_logged_as_lacking_only_by_the_log_s_in
     assert "lack temperatures" in caplog.text
 
 
-@pytest.mark.parametrize(
-    "sensors",
-    ["ABC", pytest.param("AB", marks=known_issue("for other sensors the changed file would be read anew"))],
-)
-def test_a_range_that_is_narrowed_after_the_file_was_touched_is_tallied(tmp_path, sensors):
+@pytest.mark.parametrize(("sensors", "doubt"), [("ABC", "The first is record 3,"), ("AB", "have no tally")])
+def test_a_range_that_is_narrowed_after_the_file_was_touched_is_tallied(tmp_path, sensors, doubt):
     rig = Rig()
     assert rig.place(download(tmp_path / "first", range(9), [6])) is None
     rig.play(range(9), 2)
@@ -160,5 +154,38 @@ def test_a_range_that_is_narrowed_after_the_file_was_touched_is_tallied(tmp_path
     rig.play(range(9), 9)
     site = download(tmp_path / "second", range(3, 14), (), 3000, sensors)
     question = rig.place(site, History.begin(site, rig.history.revisions[0]).then(revision))
-    with symptom():
-        assert "The first is record 3," in (question or "")
+    assert doubt in question
+
+
+def test_an_answer_that_rewinds_counts_only_once(tmp_path):
+    rig = without_a_tally(tmp_path, AHEAD)
+    site = download(tmp_path, range(10))
+    assert rig.place(site)
+    answer(rig, site, 0, rewind=True)
+    rig.play(range(10), 10)
+    play_whole(rig, tmp_path, range(20, 30))
+    site = download(tmp_path, range(10, 20))
+    assert rig.place(site)
+    answer(rig, site, 0)
+    rig.play(range(10, 20), 10)
+    assert "an earlier file has played" in rig.place(download(tmp_path, range(18, 40)))
+
+
+@pytest.mark.parametrize("legacy", [{"is_whole": False}, {"untallied": []}])
+def test_a_tally_that_the_last_release_began_late_vouches_for_nothing_before_it(tmp_path, legacy):
+    rig = without_a_tally(tmp_path, range(10))
+    play_whole(rig, tmp_path, range(10, 20))
+    rig.tallies.save({2: structs.replace(rig.tallies.load(2), sound_us=None, **legacy)})
+    assert "have no tally" in rig.place(download(tmp_path, range(5, 30)))
+    assert rig.place(download(tmp_path, range(15, 30))) is None
+
+
+def test_downloads_in_any_order_only_go_forward(tmp_path):
+    seen = sum((go_back_and_forth(seed, tmp_path) for seed in range(25)), Counter())
+    assert min(seen["unasked"], seen["behind"], seen["filled in"], seen["lost tally"]) > 3
+
+
+def test_downloads_in_any_order_show_a_log_that_forgets_its_latest_time(tmp_path):
+    with patch.object(PlacingNotes, "_latest", lambda notes: b""), pytest.raises(BrokenPromise):
+        for seed in range(100):
+            go_back_and_forth(seed, tmp_path)

@@ -114,11 +114,11 @@ class FilePlacement:
             return Waiting(offer=joining.placing(place.first_round, stated))
 
         def command(record: int) -> str:
-            answer = Stated(joining.going_on_with(record).first_round, stated.answer)
+            answer = structs.replace(stated, first_round=joining.going_on_with(record).first_round)
             again = f" and answer = {stated.answer + 1}" if answer == joining.used else ""
             return f"set first_round = {answer.first_round}{again} in the cluster file"
 
-        return Waiting(question=f"{joining.question(command)}. Then restart the hosts")
+        return Waiting(question=f"{joining.question(command, 'rewind = true')}. Then restart the hosts")
 
     def follow(self, history: History) -> bool:
         """A revision may have the file read otherwise. Returns whether each record stays in its round."""
@@ -142,6 +142,8 @@ class FilePlacement:
             self._tally_from(self._begun, history)
         elif self._tallied and self._tallied.has_sensors_of(history.site):
             self._sites = history.sites  # For these sensors, the copy that was made before the change serves.
+        else:
+            self._give_up_tally()
         return True
 
     def tally(self) -> None:
@@ -154,7 +156,13 @@ class FilePlacement:
         if self._tallied and self._found:
             joining = self._tallied.later(number, self._sites[self._in_force :], history)
             if history is None and not joining.hears_as(self._tallied):
-                return  # Its copy is gone, and the file is no longer the played one.
+                return self._give_up_tally()  # Its copy is gone.
             if not joining.reads_as(self._tallied):
                 joining.keep_tally(self._found)
             self._tallied = joining
+
+    def _give_up_tally(self) -> None:
+        """The file on disk is no longer the played one, so it cannot show how the rest of that is played."""
+        if self._tallied and self._found:
+            self._tallied.doubt_tally(self._found)
+        self._tallied = None

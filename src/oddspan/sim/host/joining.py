@@ -1,4 +1,8 @@
-"""Where a readings file joins a log: by the last placing, by the last bookmark, or by the operator's word."""
+"""Where a readings file joins a log: by the last placing, by the last bookmark, or by the operator's word.
+
+Downloads only go forward. A record is played unasked only if it is later than every date that the log has
+played, and passed over unasked only if it is known to hold no reading that was lacking when it was played.
+"""
 
 from collections.abc import Callable, Sequence
 from datetime import UTC, datetime, timedelta
@@ -11,7 +15,6 @@ from msgspec import structs
 
 from oddspan.errors import UserError
 from oddspan.migration.unmarked import contradicts, former_place, last_time_ms, next_at_another_interval
-from oddspan.migration.untallied import Spans, is_untallied, played_spans, unproved, within_spans
 from oddspan.port.downloads import File, LogEnd, Placing, Stated
 from oddspan.sim.host.tally import FileRows, FileTallies, FileTally
 from oddspan.site.bookmarks import Bookmark, RecordBookmarks, terms_of_use
@@ -86,6 +89,7 @@ class Joining:
     def __init__(self, history: History, end: LogEnd, checksums: Checksums, tallies: FileTallies) -> None:
         self._history, self._end, self._checksums, self._tallies = history, end, checksums, tallies
         self._mark = msgspec.msgpack.decode(end.bookmark, type=Bookmark) if end.bookmark else None
+        self._latest = msgspec.msgpack.decode(end.latest, type=Bookmark) if end.latest else None
         self.dated = history.site.file_dating.start is not None
         self._last_file = end.placing.file if end.placing else None
         self._in_force = history.site
@@ -124,10 +128,11 @@ class Joining:
             return False
         if len(records) > file.records and not records.is_known_by(file.records):
             return False
-        # The checksums lack the sensors that have been added since.
-        has_grown = len(records) > file.records and self._end.marked_by == placing.number
-        # Only a tally counts here, as not every host that joins a placing is sent 0.4.0's rounds.
-        if has_grown and self._tally and (self._backfilled or self._played_ahead(file.records)):
+        has_grown, is_marked = len(records) > file.records, self._end.marked_by == placing.number
+        if has_grown and file.records < self._until_latest:
+            return False
+        # The checksums lack temperatures, and the sensors that have been added since.
+        if has_grown and is_marked and (self._backfilled or self._is_unchecked(self._overlap or 0)):
             return False
         return records.begins_with(file.records, file.checksum) and dating == file.datings[-1][1]
 
@@ -139,9 +144,11 @@ class Joining:
         """None if only the operator can say."""
         if self._mark:
             record = self.records.next_after(self._mark)
-            if record is None or self._backfilled or self._played_ahead(record) or self._is_unchecked(record):
+            if record is None or record < self._until_latest or self._is_unchecked(record):
                 return None
-            return self.going_on_with(record)
+            if self._backfilled and self._begun is None:
+                return None
+            return self.going_on_with(record - 1 if self._backfilled else record)
         if unmarked := self._end.unmarked:
             if record := next_at_another_interval(unmarked, self._history.site, self._end.rounds):
                 return self.going_on_with(record)
@@ -165,7 +172,8 @@ class Joining:
             missing = max(int(step_ms // interval_ms) - 1, 0)
             first_round = min(first_round, rounds + missing)
             first_ms = self.records.time_ms(0)
-            last_ms = max([self._mark.time_ms, *(self._tally.last_ms_until(first_ms) if self._tally else ())])
+            latest_ms = min(self._latest.time_ms, first_ms) if self._latest else self._mark.time_ms
+            last_ms = max(self._mark.time_ms, latest_ms)
             if first_ms - last_ms >= 2 * interval_ms and self._mark.zone is not None:
                 note += f"; there is a gap from {_shown(last_ms)} to {self._time_of(0)}"
         return ResumePoint(first_round, note)
@@ -219,52 +227,29 @@ class Joining:
             return []
         return self._tally.filled_in(self._mark, self._current, self._overlap)
 
-    def _played_ahead(self, first: int) -> list[int]:
-        """The records from `first` whose times were played before the log went back to earlier ones."""
-        if not (self._mark and self.records.shares_clock(self._mark)):
-            return []
-        if not self._tally:
-            return within_spans(self._logged_spans, self._mark, self.records, first)
-        return self._tally.played_ahead(self._mark, self._current, first)
-
     @cached_property
-    def _logged_spans(self) -> Spans:
-        """The played times that the log's own bookmarks show."""
-        bookmarks = [each[0] for each in self._end.untallied] or [self._end.bookmark]
-        interval_s = _dating(self._history.site, 0, self._last_file).interval_s
-        return played_spans(bookmarks, self.records, 1000 * interval_s)
+    def _begun(self) -> list[str] | None:
+        """If the last file ended amid its last record, and this one has the rest: whom that has played."""
+        mark, last = self._mark, (self._overlap or 0) - 1
+        if not (mark and self._tally and last > 0 and self._backfilled == [last]):
+            return None
+        return self._tally.played_of(mark, self._current, last)
 
     @property
-    def _has_lost_tally(self) -> bool:
-        """0.4.0 kept none."""
-        return not self._tally and self._mark is not None and self._mark.steady_ms is not None
+    def _until_latest(self) -> int:
+        """How many records are no later than a date that an earlier file has played."""
+        if self._latest is None or self.records.zone(0) is None:
+            return 0
+        return self.records.until(self._latest.time_ms)
 
     def _is_unchecked(self, stop: int) -> bool:
-        """Whether the records before `stop` could only be held against a tally that is lost."""
+        """Whether nothing can show that no reading has been filled in before `stop`."""
         assert self._mark
         if not stop or self.records.adds_nothing(stop, self._mark):
             return False
-        if tally := self._tally:
-            is_forgotten = not tally.is_whole and self._current.first_us() < min(tally.since_us.values())
-            return is_forgotten or bool(self._unproved(stop))
-        # With the last played record in its old place, the running checksum shows that another has changed.
-        last = self._mark.count - 1
-        in_place = last in self.records.like(self._mark) and self.records.time_ms(last) == self._mark.time_ms
-        return self._has_lost_tally or in_place or bool(self._unproved(stop))
-
-    def _unproved(self, stop: int) -> list[int]:
-        """The records with readings, before the last played one, that 0.4.0 may have played otherwise."""
-        rounds, stop = self._end.untallied or None, stop - 1
-        if tally := self._tally:
-            rounds, stop = tally.untallied, min(stop, self._before_tally(tally))
-        if rounds is None or stop <= 0:
-            return []
-        heard, unusable = FileRows.of(self.records).bits()[:, :stop]
-        return [each for each in unproved(rounds, self.records, heard & ~unusable) if heard[each].any()]
-
-    def _before_tally(self, tally: FileTally) -> int:
-        """How many records lie before every file that it has."""
-        return self.records.until(int(min(tally.since_us.values()) / 1000 - self.records.interval_ms / 2))
+        if not (tally := self._tally):
+            return True
+        return tally.sound_us is not None and self._current.first_us() < tally.sound_us
 
     def _units(self) -> dict[int, str]:
         """By channel."""
@@ -294,8 +279,8 @@ class Joining:
             )
 
     def keep_tally(self, placing: Placing) -> FileTally:
-        """Of the file that is placed. The last one's stays until a round has this one's bookmark."""
-        records, last, rows = self._current, self._tally, FileRows.of(self._current)
+        """Of the file that is placed."""
+        records, rows = self._current, FileRows.of(self._current)
         tally = self._tallies.load(placing.number)
         if not (tally and tally.seal == placing.seal):
             tally = structs.replace(self._first_tally(placing, rows), spent=self._spent(placing))
@@ -306,31 +291,45 @@ class Joining:
         since_us = {name: tally.since_us.get(name, now_us) for name in records.names}
         rows = rows.as_played(tally.own, self._end.rounds - placing.first_round)
         tally = structs.replace(tally, units=tally.units | units, since_us=since_us, own=rows)
-        self._tallies.save(({self._end.marked_by: last} if last else {}) | {placing.number: tally})
+        self._save(placing, tally)
         return tally
+
+    def doubt_tally(self, placing: Placing) -> None:
+        """It will miss how the rest of the placed file is played."""
+        if tally := self._tallies.load(placing.number):
+            doubted = structs.replace(tally, sound_us=tally.own.timeline.time_us(tally.own.stop))
+            self._save(placing, doubted)
+
+    def _save(self, placing: Placing, tally: FileTally) -> None:
+        """The last file's stays until a round has this one's bookmark."""
+        last = {self._end.marked_by: self._tally} if self._tally else {}
+        self._tallies.save(last | {placing.number: tally})
 
     def _spent(self, placing: Placing) -> tuple[str, ...]:
         """An operator who names another record has it played whole."""
         mark, record = self._mark, placing.rounds - placing.first_round
-        if not mark or self._end.marked_by == placing.number or record != self.records.next_after(mark):
+        if not mark or self._end.marked_by == placing.number:
             return ()
-        return tuple(self.records.repeats(record, mark))
+        following = self.records.next_after(mark)
+        if record + 1 == following:
+            return tuple(self._begun or ())
+        return tuple(self.records.repeats(record, mark)) if record == following else ()
 
     def _first_tally(self, placing: Placing, rows: FileRows) -> FileTally:
-        mark, last = self._mark, self._tally
-        keeps_times = self._keeps_times(placing.rounds - placing.first_round)
-        if not (mark and last and keeps_times):
-            units, is_lost = last.units if last else {}, placing.rounds and self._has_lost_tally
-            spans = self._logged_spans if keeps_times and self._end.marked_by != placing.number else ()
-            first = FileTally(placing.seal, units, {}, rows, is_whole=not is_lost, untallied_spans=spans)
-            has_former = placing.number > 1 and is_untallied(self._end.bookmark)
-            return structs.replace(first, untallied=self._end.untallied) if has_former else first
+        mark, last, first_us = self._mark, self._tally, self._current.first_us()
+        if not (mark and last and self._keeps_times(placing.rounds - placing.first_round)):
+            sound_us = first_us if mark and not last and placing.rounds else None
+            if mark and self._end.marked_by == placing.number and not self.records.has_temperatures_of(mark):
+                sound_us = self.records.timeline.time_us(mark.count)
+            return FileTally(placing.seal, last.units if last else {}, {}, rows, sound_us=sound_us)
         repeated = min([(self._overlap or 1) - 1, *self._backfilled])
-        if last.untallied is not None and self.records.next_after(mark) and self._before_tally(last):
-            # Its first records have now been accounted for, so the tally begins with them.
-            since_us, first_us = min(last.since_us.values()), self._current.first_us()
-            earlier = {name: first_us for name, time_us in last.since_us.items() if time_us == since_us}
-            last, repeated = structs.replace(last, since_us=last.since_us | earlier), 0
+        if last.sound_us is not None and first_us < last.sound_us and self.records.next_after(mark):
+            # Its first records have now been accounted for, so the tally is sound from there on.
+            begun_us = min(last.since_us.values())
+            earlier = {
+                name: min(first_us, begun_us) for name, own in last.since_us.items() if own == begun_us
+            }
+            last, repeated = structs.replace(last, since_us=last.since_us | earlier, sound_us=first_us), 0
         return structs.replace(last, seal=placing.seal, own=rows, earlier=last.until(mark), repeated=repeated)
 
     def _keeps_times(self, record: int) -> bool:
@@ -365,10 +364,14 @@ class Joining:
         file = file_of(self._history.site, records, first_round, self._last_file)
         return Placing(self._end.placings + 1, self._end.rounds, first_round, self._roster, stated, file)
 
-    def question(self, command: Callable[[int], str]) -> str:
-        """`command` words the answer that goes on with a record."""
-        choices = (f"{case}, {command(record)}" for record, case in self.choices().items())
+    def question(self, command: Callable[[int], str], rewind: str = "") -> str:
+        """`command` words the answer that goes on with a record, and `rewind` what forgets later dates."""
+        choices = [f"{case}, {command(record)}" for record, case in self.choices().items()]
         doubt = f"it is not known which record of the readings file comes next, as {self._doubt()}"
+        dated = (each for each in (self._mark, self._latest) if each and each.zone is not None)
+        latest_ms = max((each.time_ms for each in dated), default=None)
+        if self.dated and latest_ms is not None and self.records.until(latest_ms) == len(self.records):
+            choices.append(f"If the played time {_shown(latest_ms)} was wrong, add {rewind} to your answer")
         return ". ".join((doubt, *choices))
 
     def choices(self) -> dict[int, str]:
@@ -378,11 +381,9 @@ class Joining:
         if self._backfilled:
             cases.append((self._backfilled[0], "To judge them, by playing every record from there again"))
         if mark and (record := records.next_after(mark)) is not None:
-            if ahead := self._played_ahead(record):
-                again = record, "To go on after the last file, and play those times again"
-                return dict([*cases, (ahead[-1] + 1, "To pass over all up to the last played time"), again])
-            if not cases and (first := min(self._unproved(record), default=0)):
-                return {record: "If none has been filled in", first: "To play again from the first in doubt"}
+            if record < (stop := self._until_latest):
+                again = record, "To go on after the last file, and play them all"
+                return dict([*cases, (stop, "To pass over all up to the latest played time"), again])
             if not cases:
                 return {record: "If none has been filled in", 0: "To play every record, some of them again"}
             return dict([*cases, (record, "To leave them unjudged")])
@@ -397,8 +398,8 @@ class Joining:
             assert self._end.unmarked
             played = self._end.rounds - former_place(self._end.unmarked)
             last_ms = last_time_ms(self._end.unmarked)
-        if ahead := self._played_ahead(records.until(mark.time_ms) if mark else 0):
-            cases.append((ahead[-1] + 1, "To pass over all up to the last time that an earlier file played"))
+        if mark and records.until(mark.time_ms) < (stop := self._until_latest):
+            cases.append((stop, "To pass over all up to the latest played time"))
         if self.dated and last_ms is not None and (earlier := records.until(last_ms)):
             cases.append((earlier, f"If its records up to {_shown(last_ms)} have been played"))
         cases.append((0, "If all its records are new"))
@@ -414,46 +415,29 @@ class Joining:
             return "the log has no bookmark yet, and its last times or values are not the file's"
         if backfilled := self._backfilled:
             first = f"record {backfilled[0]}" + f", of {self._time_of(backfilled[0])}" * self.dated
-            verb = "may have been" if self._is_untallied(backfilled[0]) else "were"
             return (
-                f"{len(backfilled):,} of its records have readings that {verb} lacking when their time"
+                f"{len(backfilled):,} of its records have readings that were lacking when their time"
                 f" was played. The first is {first}"
             )
         record = self.records.next_after(self._mark)
-        if record is not None and (ahead := self._played_ahead(record)):
-            verb = "may have" if self._is_untallied(ahead[0]) else "has"
+        if record is not None and self._latest and record < (stop := self._until_latest):
             return (
-                f"an earlier file {verb} played the times of {len(ahead):,} of its records."
-                f" The first is record {ahead[0]}, of {self._time_of(ahead[0])}"
-            ) + self._unplayed(record, ahead)
+                f"an earlier file has played times up to {_shown(self._latest.time_ms)}, and"
+                f" {stop - record:,} of this one's next records are no later. The first is record {record},"
+                f" of {self._time_of(record)}. If those begin with records that no file has had, first play a"
+                " copy that ends with them"
+            )
         if record:
-            lost = "the hosts have lost their tally of the played readings"
-            changed = "not all its values are known to be those that an earlier release played"
-            cause = lost if self._has_lost_tally or (self._tally and not self._tally.is_whole) else changed
-            return f"{cause}, so gaps may have been filled in among its first {record:,} records"
+            return (
+                "the hosts have no tally of the readings that were played then, so gaps may have been filled"
+                f" in among its first {record:,} records"
+            )
         alike = len(self.records.like(self._mark))
         if alike == 1:
             return "the file has the last played values under another time or zone"
         if alike:
             return f"{alike:,} of its records have the last played values"
         return "the file lacks the last played values, and its own dates do not show that it is later"
-
-    def _is_untallied(self, record: int) -> bool:
-        """Whether a file without a tally may have played it."""
-        spans = self._tally.untallied_spans if self._tally else self._logged_spans
-        return any(self.records.time_ms(record) <= last_ms for _, last_ms in spans)
-
-    def _unplayed(self, first: int, ahead: list[int]) -> str:
-        """What passing over all those records would lose, if anything."""
-        heard = np.flatnonzero(FileRows.of(self._current).bits()[0, first : ahead[-1]].any(1)) + first
-        if not len(unplayed := np.setdiff1d(heard, ahead)):
-            return ""
-        last = next(each for each in ahead if each > unplayed[0]) - 1
-        return (
-            f". Before the last played time it also has records that were never played: {len(unplayed):,},"
-            f" from record {unplayed[0]}. To judge each once, first play a copy of the file that ends with"
-            f" record {last}, of {self._time_of(last)}"
-        )
 
     def _time_of(self, record: int) -> str:
         return _shown(self.records.time_ms(record))

@@ -103,7 +103,9 @@ class PacedHost(Host):
         self._stale = False
         """Its nodes must be made anew, as when they hold letters of a revision that the log lacks."""
         self._marks = Marks()
-        self._download = FilePlacement(site, Stated(cluster.first_round, cluster.answer), FileTallies(folder))
+        self._download = FilePlacement(
+            site, Stated(cluster.first_round, cluster.answer, cluster.rewind), FileTallies(folder)
+        )
         self._no_scratch = Trouble("there is room for scratch files again, and the revision is played")
         self._scratch_retry_s = -math.inf
         self._border = Border({}, self._cross)

@@ -2,9 +2,11 @@
 
 import logging
 import zlib
+from collections import deque
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
 from functools import cached_property
+from itertools import compress
 from pathlib import Path
 from typing import Final, Self
 
@@ -13,7 +15,6 @@ import numpy as np
 from msgspec import Struct, structs
 from numpy.typing import NDArray
 
-from oddspan.migration.untallied import Spans, within_spans
 from oddspan.runtime.files import write_whole
 from oddspan.site.bookmarks import Bookmark, RecordBookmarks
 from oddspan.site.formats.timeline import Timeline
@@ -123,14 +124,18 @@ class FileTally(Struct, frozen=True):
     earlier: tuple[FileRows, ...] = ()
     repeated: int = 0
     """So many of its first records add nothing to the earlier files."""
-    is_whole: bool = True
-    """False if the tally of those files was lost."""
+    sound_us: int | None = None
+    """It cannot tell what was played before that time. None if it has missed nothing."""
     spent: tuple[str, ...] = ()
     """The sensors whose reading in its first new record has been played from the last file."""
-    untallied_spans: Spans = ()
-    """The times that files without a tally have played."""
-    untallied: tuple[tuple[bytes, bool, int | None], ...] | None = None
-    """As in `LogEnd`, when the first tally was made. None if 0.4.0 played no file before that one's."""
+    is_whole: bool = True
+    untallied: object = None
+    """0.4.1 said with either of these that it began after other files had been played."""
+
+    def upgraded(self) -> Self:
+        if self.is_whole and self.untallied is None:
+            return self
+        return structs.replace(self, sound_us=min(self.since_us.values()), is_whole=True, untallied=None)
 
     def timed(self, record: int, time_ms: int) -> Self:
         """With that record at that time, as a revision may have dated the file anew."""
@@ -139,7 +144,7 @@ class FileTally(Struct, frozen=True):
         return structs.replace(
             self,
             since_us={name: time + by_us for name, time in self.since_us.items()},
-            untallied_spans=tuple((first + by_ms, last + by_ms) for first, last in self.untallied_spans),
+            sound_us=None if self.sound_us is None else self.sound_us + by_us,
             own=self.own.moved(by_us),
             earlier=tuple(each.moved(by_us) for each in self.earlier),
         )
@@ -155,22 +160,15 @@ class FileTally(Struct, frozen=True):
             found.append(np.asarray((readings & ~had & (times >= since_us)).any(1)))
         return [*map(int, np.flatnonzero(np.concatenate(found)))]
 
-    def played_ahead(self, mark: Bookmark, records: RecordBookmarks, first: int) -> list[int]:
-        """Those of the records from `first` that a file played before the bookmark's own had, or may have."""
-        now_us = np.array(1000 * mark.time_ms)
-        untallied = within_spans(self.untallied_spans, mark, records, first)
-        if not (ahead := [each for each in self.earlier if each.timeline.rounds(now_us) < each.stop - 1]):
-            return untallied
-        found = [(readings & had).any(1) for readings, had, _ in _held_against(ahead, records, len(records))]
-        return sorted({*untallied, *map(int, first + np.flatnonzero(np.concatenate(found)[first:]))})
-
-    def last_ms_until(self, time_ms: int) -> list[int]:
-        """For each earlier file that had begun by then, the last time until then that it has played."""
-        spans = (
-            (each.timeline.time_us(each.first), each.timeline.time_us(each.stop - 1)) for each in self.earlier
-        )
-        spans_ms = *self.untallied_spans, *((first // 1000, last // 1000) for first, last in spans)
-        return [min(last, time_ms) for first, last in spans_ms if first <= time_ms]
+    def played_of(self, mark: Bookmark, records: RecordBookmarks, record: int) -> list[str] | None:
+        """The sensors whose reading in that record has been played, if all others were taken after those."""
+        ((readings, had, times),) = deque(_held_against(self.until(mark), records, record + 1), maxlen=1)
+        if (
+            mark.late_us is None
+            or (times[-1][readings[-1] & ~had[-1]] <= 1000 * mark.time_ms + mark.late_us).any()
+        ):
+            return None
+        return [*compress(records.names, had[-1])]
 
 
 class FileTallies:
@@ -189,7 +187,7 @@ class FileTallies:
                 log.warning("cannot read %s (%s); carrying on without it", path, error)
                 continue
             if placing in saved:
-                return saved[placing]
+                return saved[placing].upgraded()
         return None
 
     def save(self, tallies: dict[int, FileTally]) -> None:
