@@ -46,8 +46,8 @@ def test_the_review_sets_the_mended_beside_the_hidden_and_resets_only_those_chos
     mend_one_of_two(cluster)
     page = visit(cluster.urls[0])
     rows = [
-        r"S6Its value has not come backnot saved500.0.*500.1.*\+0.1",
-        r"S4300.0.*08:30:00400.0.*08:31:30300.2.*08:36:30\u221299.8",
+        r"S6Unknown. No value shows where it lay before.not saved500.0.*500.1.*\+0.1",
+        r"S4It is back at its value from before.300.0.*08:30:00400.0.*08:31:30300.2.*08:36:30\u221299.8",
     ]
     expect(review(page)).to_have_text([*map(re.compile, rows)])
     page.click("#note-send")
@@ -63,8 +63,8 @@ def test_choosing_all_leaves_out_those_whose_values_have_not_come_back(cluster, 
     cluster.save(outliers=dict.fromkeys((4, 5, 6), (2000, 100)), times=3)
     cluster.save(values=[Value(4, 3002, 1), Value(5, 2001, 1), Value(6, 500, 1)], times=10)
     page = visit(cluster.urls[0])
-    expect(review(page)).to_contain_text(["S6Its value has not", "S5Its value has not", "S4300.0"])
-    page.get_by_role("button", name="Choose all but the 2 marked").click()
+    expect(review(page)).to_contain_text(["S6Its value has not", "S5Its value has not", "S4It is back"])
+    page.get_by_role("button", name="Choose the 1 back").click()
     page.click("#note-send")
     expect(alarms(page, "new").locator(".name")).to_have_count(2)
     expect(alarms(page, "new").filter(has_text="S4")).to_have_count(0)
@@ -105,7 +105,7 @@ def test_a_flood_is_reset_in_one_action_which_leaves_those_that_were_listed_mean
         expect(alarms(page, "new").locator(".name").first).to_have_text("S999")
         expect(review(page)).to_contain_text(["10 rounds old"] * 100)
         page.locator("#note-review").get_by_role("button", name="Next").click()
-        page.get_by_role("button", name="Choose all").click()
+        page.get_by_role("button", name="Choose the 1,499 unknown").click()
         cluster.save(outliers=[7])
         page.click("#note-send")
         expect(alarms(page, "new").locator(".name")).to_have_text(["S7", "S999"])
@@ -131,11 +131,16 @@ def test_a_limit_alarm_names_its_limit_and_furthest_sensor_and_can_be_reset(tmp_
         expect(alarms(page, "new")).to_have_count(0)
 
 
-def test_a_marked_alarm_is_not_ticked_though_it_is_the_only_one(cluster, visit):
+@pytest.mark.parametrize(
+    ("before", "latest", "mark"),
+    [(True, 4001, "Its value has not come back"), (False, 4001, "Unknown"), (False, 9000, "Unknown")],
+)
+def test_a_marked_alarm_is_not_ticked_though_it_is_the_only_one(cluster, visit, before, latest, mark):
+    cluster.save(values=[Value(4, 3000, 1)] if before else [], times=5)
     cluster.save(outliers={4: (4000, 100)}, times=3)
-    cluster.save(values=[Value(4, 4001, 1)], times=10)
+    cluster.save(values=[Value(4, latest, 1)], times=10)
     row = review(visit(cluster.urls[0]))
-    expect(row).to_contain_text("Its value has not come back")
+    expect(row).to_contain_text(mark)
     expect(row.get_by_role("checkbox")).not_to_be_checked()
 
 
@@ -162,7 +167,7 @@ def test_a_revision_takes_no_mark_away_and_makes_none_untrue(tmp_path, visit, ed
 @pytest.mark.parametrize(
     ("edit", "latest", "marks"),
     [
-        ({"sensors": with_cells("zero", S4="100")}, 0, ["Its baseline or unit has changed"]),
+        ({"sensors": with_cells("zero", S4="100")}, 0, ["One of its sensors has a new baseline"]),
         ({"sensors": with_cells("zero", S4="1")}, 0, []),
         ({"toml": {"high = 90": "high = 200"}}, 100, ["Its value has not come back"]),
     ],

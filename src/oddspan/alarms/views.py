@@ -2,6 +2,7 @@
 
 import heapq
 from collections.abc import Iterable
+from dataclasses import replace
 from datetime import UTC, datetime
 from itertools import islice
 from typing import Final, Literal, TypedDict
@@ -22,6 +23,7 @@ from oddspan.alarms.severity import absence_severity
 from oddspan.alarms.stretches import is_among, overlay, union
 from oddspan.alarms.works import works_name
 from oddspan.api import models
+from oddspan.api.fetched import PastValue
 from oddspan.api.times import unix_ms
 from oddspan.api.views import NAMED, VIEW_RANGES, Views
 from oddspan.log.decision import Ranges, members
@@ -137,7 +139,7 @@ class AlarmViews(Views):
         return self.places(list(islice(members(sensors), NAMED)))
 
     def _outcome(self, alarm: StoredAlarm) -> _Outcome:
-        latest = self._sample(_shown(alarm), alarm.latest) if alarm.latest else None
+        latest = self.sample(_shown(alarm), alarm.latest) if alarm.latest else None
         return _Outcome(
             ended_by_revision=alarm.ended_by,
             reason=alarm.reason,
@@ -169,7 +171,7 @@ class AlarmViews(Views):
 
     def _named_reading(self, reading: tuple[int, StoredSample] | None) -> models.NamedReading | None:
         return reading and models.NamedReading(
-            self.under()._site.names[reading[0]], self._sample(*reading).value
+            self.under()._site.names[reading[0]], self.sample(*reading).value
         )
 
     def _alarm_values(self, alarm: StoredAlarm) -> models.AlarmValues | None:
@@ -180,15 +182,19 @@ class AlarmViews(Views):
             raised = alarm.furthest[1] if alarm.furthest else excursion.sample
         else:
             return None
-        before = self._sample(sensor, alarm.before) if alarm.before else None
-        latest = self._sample(sensor, alarm.latest or raised)
-        return models.AlarmValues(before, self._sample(sensor, raised), latest)
+        before = self.sample(sensor, alarm.before) if alarm.before else None
+        latest = self.sample(sensor, alarm.latest or raised)
+        return models.AlarmValues(before, self.sample(sensor, raised), latest)
 
-    def _sample(self, sensor: int, sample: StoredSample) -> models.Sample:
+    def sample(self, sensor: int, sample: StoredSample) -> models.Sample:
         then, time = self.under(sample.revision), self._when(sample.round, sample.time_ms)
         index, zero = int(then._site.channel_of[sensor]), then._site.zeros([sensor]).item()
         value, per_kelvin = then._units(index, sample.value), then._site.per_kelvin([sensor]).item()
         return models.Sample(sample.round, time, value, zero, then.channels[index], per_kelvin)
+
+    def past_sample(self, sensor: int, past: PastValue) -> models.Sample:
+        sample = self.sample(sensor, StoredSample(0, past.round, past.revision))
+        return replace(sample, value=past.value)
 
     def _when(self, round: int, time_ms: int | None) -> str:
         return self.time(max(round, 0)) if time_ms is None else self.moment(time_ms)

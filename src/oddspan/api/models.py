@@ -11,6 +11,7 @@ from typing import Literal
 RoundStatus = Literal["complete", "partial", "incomplete", "refused"]
 AlarmKind = Literal["outlier", "limit", "unreached", "no_reading", "low_battery", "stuck"]
 LimitName = Literal["low_low", "low", "high", "high_high"]
+Back = Literal["back", "not back", "unknown"]
 AlarmState = Literal["new", "standing", "returned", "shelved", "closed"]
 Part = Literal["rounds", "log", "alarms", "webhook"]
 ActionKind = Literal["acknowledged", "shelved", "unshelved", "reset"]
@@ -236,7 +237,7 @@ class Revision:
     `round` is the first that was judged under it, and `time` is that round's. Both are null until there is
     one, and stay so if the next revision came first. `operator` saved it. `ended_alarms` has the ids of the
     first 1,000 of the `ended_count` that it has ended so far. Both are null while the station works out its
-    alarms. `ended_sensors` names the sensor of each outlier among those ids.
+    alarms. `ended_sensors` names the first sensor of each of those alarms.
     `channel_sensors` counts the sensors of each channel. It closed the period of learning of those that have
     `learned`, which are given by number. Each of `slow` is a range of sensors and the rounds between their
     due readings. `dead_limits` has the limits that lie outside their channel's range.
@@ -473,7 +474,7 @@ class Sample:
 
 @dataclass(frozen=True)
 class AlarmValues:
-    """An outlier's last saved value `before` it moved, the one that `raised` it, and the `latest`."""
+    """An outlier's value `before` it moved, the one that `raised` it, and the `latest`."""
 
     before: Sample | None
     raised: Sample
@@ -505,6 +506,8 @@ class Alarm:
     While it is `resettable`, `reason` says why, and `values` has what to judge it by. Only earlier releases
     named the sensors that it was `hidden_by`. Verdicts that came too late for a number raised a `late` one.
     It is `disproved`, and can be reset, if a fuller verdict has overruled the listings that raised it.
+
+    Of one that is `resettable`, `back` says whether its values have come back, and `back_reason` says why.
     """
 
     id: str
@@ -537,6 +540,8 @@ class Alarm:
     beyond: Excursion | None = None
     beyond_now: BeyondNow | None = None
     disproved: bool = False
+    back: Back | None = None
+    back_reason: str | None = None
 
 
 @dataclass(frozen=True)

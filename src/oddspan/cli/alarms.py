@@ -18,7 +18,10 @@ def reset(
     names: Annotated[
         list[str] | None, typer.Argument(metavar="[NAME]...", help="Outliers' sensors, or alarms' ids.")
     ] = None,
-    every: Annotated[bool, typer.Option("--all", help="Every alarm that can be reset.")] = False,
+    every: Annotated[bool, typer.Option("--all", help="Every alarm whose value is back.")] = False,
+    unknown: Annotated[
+        bool, typer.Option("--unknown", help="With --all, also those of which that is not known.")
+    ] = False,
     operator: Operator = None,
     comment: Comment = "",
     yes: Annotated[bool, typer.Option("--yes", help="Reset without asking.")] = False,
@@ -29,15 +32,21 @@ def reset(
 
     if names and every:
         raise UserError("give either names or --all")
+    if unknown and not every:
+        raise UserError("--unknown goes with --all")
     station = Remote(url, token)
     seen = station.resettable()
     alarms = _named(seen.alarms, names) if names else seen.alarms
     if not alarms:
         return print("No alarm can be reset.")
     for alarm in alarms:
-        print(printable(_line(alarm)))
+        print(printable(_line(alarm) + (f" [{alarm.back}: {alarm.back_reason}]" if alarm.back else "")))
     if not (names or every):
         return print("Nothing was reset. Name the sensors that are sound, or give --all.")
+    if every:
+        alarms = _those_back(alarms, unknown)
+    if not alarms:
+        raise UserError("nothing was reset, as no value is known to be back")
     if not yes:
         typer.confirm(f"End {len(alarms):,} of the alarms, as shown above?", abort=True)
     left = set(station.reset(alarms, seen.round, notes=seen.notes, operator=operator, comment=comment))
@@ -45,6 +54,16 @@ def reset(
     if left:
         titles = ", ".join(_title(alarm) for alarm in alarms if alarm.id in left)
         raise UserError(f"these were listed again meanwhile, and stay active: {titles}")
+
+
+def _those_back(alarms: list["Alarm"], or_unknown: bool) -> list["Alarm"]:
+    """Says what it leaves out. A station of an earlier release does not say which are back."""
+    unknown = [each for each in alarms if each.back in (None, "unknown")]
+    if not_back := sum(each.back == "not back" for each in alarms):
+        print(f"Not back, and left active: {not_back:,}. Name each that you have found sound.")
+    if unknown and not or_unknown:
+        print(f"Unknown, and left active: {len(unknown):,}. Name them, or add --unknown.")
+    return [each for each in alarms if each.back == "back"] + unknown * or_unknown
 
 
 def _named(alarms: list["Alarm"], names: list[str]) -> list["Alarm"]:

@@ -13,6 +13,7 @@ import msgspec
 
 from oddspan.alarms import snapshot
 from oddspan.alarms.index import AlarmIndex
+from oddspan.alarms.review import Review
 from oddspan.alarms.views import AlarmViews
 from oddspan.api.downloads import Downloads
 from oddspan.api.fetches import FetchViews
@@ -144,7 +145,8 @@ class StoreSource:
 
     def alarms(self) -> Iterator[bytes]:
         with self._index() as index:
-            yield from (msgspec.json.encode(self._views.alarm(e)) for e in index.listed(None, 0, sys.maxsize))
+            review, listed = Review(self._reader, self.history), index.listed(None, 0, sys.maxsize)
+            yield from map(msgspec.json.encode, review.alarms(self._views, index, listed)())
 
     def revisions(self) -> Iterator[bytes]:
         show = RevisionViews(self._views, self._reader.rounds).revision

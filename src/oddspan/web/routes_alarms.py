@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import replace
 from typing import Annotated, Final, Literal
 
@@ -141,24 +141,24 @@ async def sensor(station: Station, name: str, before: Number = 2**62, limit: Lim
     """When one sensor was flagged or absent, and its alarms."""
     await station.know(name)
 
-    def history(index: AlarmIndex) -> Response:
+    def history(index: AlarmIndex) -> Callable[[], Response]:
         number, site = sensor_number(station, name), station.backend.site
         views = station.views.of(site)
         runs, more = index.runs_of(number, before, limit)
-        return answer(
-            SensorHistory(
-                views.places([number])[0],
-                views.channel_name(number),
-                _last_round(index),
-                [views.run(run) for run in runs],
-                runs[-1].first if more else None,
-                [views.alarm(episode) for episode in index.alarms_of(number, _SENSOR_ALARMS)],
-                views.battery(charge, index) if (charge := index.charge_of(number)) else None,
-                not site.in_use([number])[0],
-            )
+        alarms = station.review.alarms(views, index, index.alarms_of(number, _SENSOR_ALARMS))
+        found = SensorHistory(
+            views.places([number])[0],
+            views.channel_name(number),
+            _last_round(index),
+            [views.run(run) for run in runs],
+            runs[-1].first if more else None,
+            [],
+            views.battery(charge, index) if (charge := index.charge_of(number)) else None,
+            not site.in_use([number])[0],
         )
+        return lambda: answer(replace(found, alarms=alarms()))
 
-    return await station.ask(history)
+    return await asyncio.to_thread(await station.ask(history))
 
 
 async def _list(
@@ -170,16 +170,16 @@ async def _list(
     resettable: bool | None = None,
     to_reset: tuple[str, ...] = (),
 ) -> Response:
-    def listing(index: AlarmIndex) -> AlarmList:
-        listed = [
-            station.views.alarm(episode) for episode in index.listed(state, offset, limit, after, resettable)
-        ]
+    def listing(index: AlarmIndex) -> Callable[[], AlarmList]:
+        listed = station.review.alarms(
+            station.views, index, index.listed(state, offset, limit, after, resettable)
+        )
         ready = len(index.tracker.resettable())
         left = [name for name in to_reset if (alarm := index.alarm(name)) and alarm.cleared is None]
-        place = _last_round(index), index.settled.notes
-        return AlarmList(*place, index.counts(), listed, ready, left)
+        place = _last_round(index), index.settled.notes, index.counts()
+        return lambda: AlarmList(*place, listed(), ready, left)
 
-    found = await station.ask(listing)
+    found = await asyncio.to_thread(await station.ask(listing))
     return answer(replace(found, stale=is_stale()))
 
 

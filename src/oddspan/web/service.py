@@ -14,6 +14,7 @@ import msgspec
 from fastapi import Depends, HTTPException, Request, Response
 
 from oddspan.alarms.index import AlarmIndex
+from oddspan.alarms.review import Review
 from oddspan.alarms.views import AlarmViews
 from oddspan.alerting.service import Alerting
 from oddspan.api import models
@@ -86,6 +87,7 @@ class WebService:
         self.charts = ChartCache()
         self.previews = Previews()
         self.revisions = RevisionViews(self.views, backend.rounds)
+        self.review = Review(backend, backend.history)
         self.recent_shares: deque[tuple[int, float]] = deque(maxlen=RECENT_ROUNDS)
 
     @property

@@ -1,0 +1,109 @@
+"""Whether a value is back, held against what has truly happened to each sensor."""
+
+import re
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from harness.processes import oddspan
+from harness.sites import random_site
+from harness.web.fake import as_watched, decide_exactly, served
+from harness.web.helpers import eventually, http, small_site
+from oddspan.log.values import Value
+
+D, ROUNDS, REVISED = 20, 260, 230
+FATES = "mended", "stays", "fails further", "half mended", "creeps", "apart from the start", "moves later"
+SOUND = "mended", "apart from the start"
+
+
+def course(fate, level, rng):
+    """A sensor's true values. Each fate leaves it apart until the threshold is revised."""
+    rounds, start, size = np.arange(ROUNDS), rng.integers(40, 120), rng.integers(3 * D, 8 * D)
+    failed, later = rounds >= start, rounds >= rng.integers(170, REVISED - 5)
+    return (
+        level
+        + {
+            "mended": size * (failed & ~later),
+            "stays": size * failed,
+            "fails further": size * failed + 3 * size * later,
+            "half mended": size * failed - size // 2 * later,
+            "creeps": np.minimum(rounds, 170) * 3 * D // 170,
+            "apart from the start": size + 0 * rounds,
+            "moves later": size + rng.integers(D + 5, 3 * D) * later,
+        }[fate]
+    )
+
+
+def resettable(cluster):
+    def listed():
+        answer = http.get(f"{cluster.urls[0]}/api/alarms?resettable=true&limit=1000")
+        return answer.is_success and answer.json()["round"] == cluster.tip.rounds - 1 and answer.json()
+
+    return {each["place"]["name"]: each for each in eventually(listed)["alarms"]}
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_no_damage_is_called_back_and_no_sound_sensor_is_called_damaged(tmp_path, seed):
+    """Each sensor has two twins. The values of half of the sensors are saved only while they are listed."""
+    rng, fates = np.random.default_rng(seed), FATES * 4
+    channels = {"strain": {"k": 1, "threshold": D}}
+    site = random_site(tmp_path / "site", sensors=3 * len(fates), channels=channels)
+    steps = np.repeat(5000 * np.arange(len(fates)), 3) + rng.integers(-2, 3, (ROUNDS, site.sensors))
+    for group, fate in enumerate(fates):
+        steps[:, 3 * group] += course(fate, 0, rng)
+    known = range(3 * len(fates) // 2)
+    with served(site, tmp_path) as cluster:
+        for number, row in enumerate(steps):
+            if number == REVISED:
+                cluster.edit(toml={f"threshold = {D}": "threshold = 3000"})
+            watched = known if number < 170 else range(site.sensors)
+            made = as_watched(cluster.site, decide_exactly(cluster.site, number, row), row, watched)
+            cluster.save(replace(made, revision=cluster.site.revision))
+        alarms = resettable(cluster)
+    assert len(alarms) == len(fates)
+    for group, fate in enumerate(fates):
+        said, truth = alarms[f"S{3 * group}"]["back"], "back" if fate in SOUND else "not back"
+        is_told = fate in ("apart from the start", "moves later") or (3 * group in known and fate != "creeps")
+        assert said in ([truth] if is_told else [truth, "unknown"]), (fate, group)
+
+
+@pytest.fixture
+def three(tmp_path):
+    """S4 is back, S5 is not, and S6 has no value from before."""
+    with served(small_site(tmp_path), tmp_path) as cluster:
+        cluster.save(values=[Value(4, 3000, 1), Value(5, 3000, 1)])
+        cluster.save(outliers=dict.fromkeys((4, 5, 6), (4000, 100)), times=3)
+        cluster.save(values=[Value(4, 3002, 1), Value(5, 4001, 1), Value(6, 4001, 1)], times=10)
+        assert len(resettable(cluster)) == 3
+        yield cluster
+
+
+def left_after(cluster, *options):
+    done = oddspan("reset", cluster.urls[0], "--yes", "--operator", "day shift", *options)
+    return done, sorted(resettable(cluster))
+
+
+def test_the_command_shows_which_values_are_back(three):
+    done, left = left_after(three)
+    shown = sorted(re.findall(r"^(S\d):.* \[([a-z ]+):", done.stdout, re.MULTILINE))
+    assert (shown, len(left)) == ([("S4", "back"), ("S5", "not back"), ("S6", "unknown")], 3)
+
+
+def test_resetting_all_leaves_what_is_not_known_to_be_back(three):
+    done, left = left_after(three, "--all")
+    assert (done.returncode, left) == (0, ["S5", "S6"])
+    assert "Not back, and left active: 1" in done.stdout and "Unknown, and left active: 1" in done.stdout
+    done, left = left_after(three, "--all")
+    assert (done.returncode, left) == (2, ["S5", "S6"])
+    assert left_after(three, "--all", "--unknown")[1] == ["S5"]
+    assert left_after(three, "S5")[1] == []
+
+
+def test_a_value_that_is_older_than_the_last_listing_is_not_called_back(tmp_path):
+    with served(small_site(tmp_path), tmp_path) as cluster:
+        cluster.save(outliers=[4], times=3)
+        cluster.save(times=10)
+        assert resettable(cluster)["S4"]["back"] == "unknown"
+        cluster.save(values=[Value(4, 4027, 1)])
+        assert resettable(cluster)["S4"]["back_reason"] == "it has not moved"
