@@ -139,12 +139,19 @@ def _dates(history, changes, speed):
                 yield f"the shelving of {change['alarm']} after round {change['round']} is dated {time}"
 
 
+def _by_the_clock(history, change, end):
+    """In real time a shelf ends between two rounds. The last is dated before that, and later ones after."""
+    rounds = (history.rounds.get(change["round"] + more) for more in (0, LATE_ROUNDS))
+    last, later = (each and datetime.fromisoformat(each["time"]) for each in rounds)
+    return bool(last) and last < end <= (time := datetime.fromisoformat(change["time"])) <= (later or time)
+
+
 def _shelves(history, changes):
     spans = {act["comment"]: timedelta(seconds=act["seconds"]) for act in history.events["shelving"]}
     times = [
         (number, datetime.fromisoformat(each["time"])) for number, each in sorted(history.rounds.items())
     ]
-    until, freed = {}, {}
+    until, freed, ends = {}, {}, {}
     for change, following in zip(changes, [*changes[1:], None], strict=False):
         shelf, number = tag(change["alarm"]), change["round"]
         if change["change"] == "unshelved":
@@ -157,14 +164,17 @@ def _shelves(history, changes):
                 and following
                 and (following["change"], following["alarm"]) == ("reset", change["alarm"])
             )
-            if due != number and not is_reset and not (due == math.inf and number not in history.rounds):
+            is_on_time = due == number or (due is not None and _by_the_clock(history, change, ends[shelf]))
+            if not (is_on_time or is_reset or (due == math.inf and number not in history.rounds)):
                 yield f"{change['alarm']} was unshelved in round {number}, when no shelving of it ran out"
             continue
         for overdue in [each for each, end in until.items() if end <= number]:
             yield f"never came: {overdue} was unshelved in round {until.pop(overdue)}"
         if change["change"] == "shelved":
             action = change["action"]
-            end = datetime.fromisoformat(action["time"]) + spans.get(action["comment"], timedelta())
+            end = ends[shelf] = datetime.fromisoformat(action["time"]) + spans.get(
+                action["comment"], timedelta()
+            )
             until[shelf] = next((each for each, time in times if each > number and time >= end), math.inf)
         # An acknowledgement may be of an older alarm, and a merging of another name. No shelf holds those.
         if change["shelved"] != (shelf in until) and (

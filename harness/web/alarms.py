@@ -8,8 +8,10 @@ from harness.sites import edit_site
 from harness.web.fake import decide
 from harness.web.helpers import answered, http, small_site
 from oddspan.alarms.notes import Act, encode_note
+from oddspan.alerting import timekeeper
 from oddspan.log.decision import LACKS_REVISION, Withheld, ranges, refused
 from oddspan.site.load import load_site
+from oddspan.web import service
 
 ALARM = "outlier-4-2"
 
@@ -21,6 +23,12 @@ def states(url):
 def post(url, action, alarm=ALARM, key=None, **more):
     headers = {"Idempotency-Key": key} if key else {}
     return http.post(f"{url}/api/alarms/{action}", json={"alarms": [alarm], **more}, headers=headers)
+
+
+def set_clock(monkeypatch, unix_s):
+    """That of the stations in this process. It stands still there."""
+    for module in service, timekeeper:
+        monkeypatch.setattr(module, "wall_s", lambda: unix_s)
 
 
 def mend(cluster):

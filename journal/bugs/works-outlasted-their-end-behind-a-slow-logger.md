@@ -8,10 +8,9 @@
 
 **Fix.** Works that begin at once get no more time than is left of them by the true time. Only the end moves, and only back, so nothing is newly excused. A backlog that has been caught up moves nothing.
 
-**Cost.** A known lag may be [a backlog](backlog-moves-shelves-and-works-open.md). If the action before also met one, as between a logger's uploads, works with an `end` now end early by its length, as those with `seconds` did. A planned absence can then page.
+**Cost.** A known lag may be [a backlog](backlog-moves-shelves-and-works.md). If the action before also met one, as between a logger's uploads, works with an `end` now end early by its length, as those with `seconds` did. A planned absence can then page.
 Works with a stated `start` in the past excuse nothing if they are shorter than the lag.
 
 **Test.** `test_works_end_at_their_stated_time_though_the_records_clock_is_slow`.
 
-**Still open.** Works whose `start` is yet to come keep their dates, so behind a slow logger they begin and end late. Moving them too would let one day's backlog cancel next week's works, so that was not done.
-`test_works_that_are_planned_ahead_end_in_time_though_the_records_clock_is_slow` is expected to fail.
+**Open until [the stations' clock](../site-clock.md) replaced this.** Works whose `start` is yet to come keep their dates, so behind a slow logger they begin and end late. Moving them too would let one day's backlog cancel next week's works, so that was not done.

@@ -2,18 +2,15 @@
 
 import asyncio
 from concurrent.futures import ThreadPoolExecutor
-from datetime import UTC, datetime
 
 import pytest
 from msgspec.structs import replace
 
-from harness.known import known_issue, symptom
-from harness.web.alarms import ALARM, hourly_site, mend, post, states
+from harness.web.alarms import ALARM, hourly_site, mend, post, set_clock, states
 from harness.web.fake import START, decide, indexed, served
 from harness.web.helpers import answered, eventually, get, http, small_site, without
 from oddspan.site.history import History
 from oddspan.site.load import load_site
-from oddspan.web import service
 
 NEXT_NOON_S = START.timestamp() + 27.5 * 3600
 
@@ -28,7 +25,7 @@ def cluster(tmp_path):
 @pytest.fixture
 def standstill(tmp_path, monkeypatch):
     """In real time, the last round was yesterday."""
-    monkeypatch.setattr(service, "wall_s", lambda: NEXT_NOON_S)
+    set_clock(monkeypatch, NEXT_NOON_S)
     with served(small_site(tmp_path), tmp_path, real_time=True) as cluster:
         cluster.save(outliers=[4], times=3)
         yield cluster
@@ -253,93 +250,10 @@ def test_an_acknowledgement_covers_no_second_failure_that_its_operator_has_not_s
     assert post(url, "acknowledge", round=seen + 3).is_success
 
 
-def test_shelves_and_works_last_as_long_as_was_asked_though_the_records_clock_is_slow(standstill):
-    url, slow_s = standstill.urls[0], NEXT_NOON_S - 3600
-    save_at(standstill, slow_s)
-    post(url, "shelve", seconds=300).raise_for_status()
-    http.post(f"{url}/api/works", json={"sensors": ["S5"], "seconds": 600}).raise_for_status()
-    for number in range(1, 32):
-        save_at(standstill, slow_s + 30 * number, unreached=[(5, 6)])
-        if number == 5:
-            assert [each["state"] for each in answered(f"{url}/api/works")] == ["active"]
-    events = [(each["round"], each["change"]) for each in answered(f"{url}/api/events")[3:]]
-    assert events == [(14, "unshelved"), (33, "raised")]
-
-
-@known_issue("a log does not say when its rounds came, so a backlog passes for a slow clock")
-def test_a_shelf_and_works_that_begin_before_a_backlog_keep_their_times(standstill):
-    url, first_s = standstill.urls[0], NEXT_NOON_S - 900
-    save_at(standstill, first_s)
-    post(url, "shelve", seconds=300).raise_for_status()
-    http.post(f"{url}/api/works", json={"sensors": ["S5"], "seconds": 600}).raise_for_status()
-    for number in range(1, 31):
-        save_at(standstill, first_s + 30 * number)
-    alarms, (works,) = states(url), answered(f"{url}/api/works")
-    with symptom():
-        assert (alarms, works["state"]) == ({ALARM: "shelved"}, "active")
-
-
-def test_works_end_at_their_stated_time_though_the_records_clock_is_slow(standstill):
-    url, slow_s = standstill.urls[0], NEXT_NOON_S - 3600
-    save_at(standstill, slow_s)
-    post(url, "acknowledge").raise_for_status()
-    save_at(standstill, slow_s + 30)
-    end = datetime.fromtimestamp(NEXT_NOON_S + 300, UTC).isoformat()
-    http.post(f"{url}/api/works", json={"sensors": ["S5"], "end": end}).raise_for_status()
-    for number in range(2, 40):
-        save_at(standstill, slow_s + 30 * number, unreached=[(5, 6)])
-    kinds = [each["kind"] for each in answered(f"{url}/api/events")]
-    assert "unreached" in kinds
-
-
-def from_noon(seconds):
-    return datetime.fromtimestamp(NEXT_NOON_S + seconds, UTC)
-
-
-def show_an_hour_s_lag(cluster):
-    save_at(cluster, NEXT_NOON_S - 3660)
-    post(cluster.urls[0], "acknowledge").raise_for_status()
-    save_at(cluster, NEXT_NOON_S - 3630)
-
-
-def plan(cluster, **seconds):
-    """Returns the start and the end that are confirmed."""
-    times = {name: from_noon(each).isoformat() for name, each in seconds.items()}
-    works = http.post(f"{cluster.urls[0]}/api/works", json={"sensors": ["S5"], **times}).raise_for_status()
-    return [datetime.fromisoformat(works.json()[name]) for name in ("start", "end")]
-
-
-def test_a_backlog_that_has_been_caught_up_moves_no_later_works(standstill):
-    show_an_hour_s_lag(standstill)
-    save_at(standstill, NEXT_NOON_S - 50)
-    assert plan(standstill, end=300)[1] == from_noon(300)
-
-
-@pytest.mark.parametrize(
-    ("start", "end", "booked"),
-    [(-60, 7200, (-60, 3600)), (-60, 300, (-3300, -3300)), (86_400, 88_000, (86_400, 88_000))],
-    ids=["begun", "shorter than the lag", "to come"],
-)
-def test_a_lag_that_may_be_a_backlog_excuses_nothing_before_a_stated_start(standstill, start, end, booked):
-    show_an_hour_s_lag(standstill)
-    assert plan(standstill, start=start, end=end) == [*map(from_noon, booked)]
-
-
-@known_issue("works that are still to come keep their dates, as the lag may be a backlog")
-def test_works_that_are_planned_ahead_end_in_time_though_the_records_clock_is_slow(standstill):
-    show_an_hour_s_lag(standstill)
-    plan(standstill, start=60, end=3600)
-    for number in range(30):
-        save_at(standstill, NEXT_NOON_S + 60 + 30 * number, unreached=[(5, 6)])
-    kinds = [each["kind"] for each in answered(f"{standstill.urls[0]}/api/events")]
-    with symptom():
-        assert "unreached" in kinds
-
-
 def test_works_that_ran_out_in_a_standstill_cannot_be_ended(standstill, monkeypatch):
     url = f"{standstill.urls[0]}/api/works"
     http.post(url, json={"sensors": ["S5"], "seconds": 60}).raise_for_status()
-    monkeypatch.setattr(service, "wall_s", lambda: NEXT_NOON_S + 60)
+    set_clock(monkeypatch, NEXT_NOON_S + 60)
     assert http.post(f"{url}/end", json={"id": 1}).status_code == 409
     assert [(each["state"], each["ended"]) for each in get(url)] == [("over", None)]
 

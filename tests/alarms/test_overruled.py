@@ -56,7 +56,7 @@ def let_shelves_outlast_resets(rules):
 
     todays = Panel.take_act
     rules.setattr(Panel, "take_act", take_act)
-    rules.setattr(Panel, "_run_out", lambda *_: [])
+    rules.setattr(Panel, "_over_with_round", lambda *_: set())
 
 
 @pytest.mark.parametrize("lasts", [True, False], ids=["lasting", "over"])

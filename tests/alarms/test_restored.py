@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from harness.known import known_issue, symptom
 from harness.sites import random_site
 from harness.web import pagers
-from harness.web.alarms import post, states
+from harness.web.alarms import post, set_clock, states
 from harness.web.fake import START, decide, decide_exactly, served
 from harness.web.helpers import answered, eventually, http, small_site
 from oddspan.alerting import pager as paging
@@ -173,20 +173,24 @@ def test_a_restored_absence_rises_only_by_a_verdict_and_no_older_view_covers_tha
         assert [each.status_code for each in answers] == [409, 200]
 
 
-@known_issue("a restore ends works at the backup's time, as it does not know when the log was lost")
-def test_a_lost_absence_that_works_excused_does_not_rise_when_it_is_judged_again(tmp_path):
-    with served(small_site(tmp_path), tmp_path) as cluster:
+@pytest.mark.parametrize("is_back", [True, False])
+def test_a_lost_absence_that_works_excused_does_not_rise_when_it_is_judged_again(
+    tmp_path, monkeypatch, is_back
+):
+    """The restore comes 20 rounds after the backup. A sensor that is missing from then on is not excused."""
+    set_clock(monkeypatch, START.timestamp())
+    with served(small_site(tmp_path), tmp_path, real_time=True) as cluster:
         cluster.save()
         works = {"sensors": ["S4"], "seconds": 86_400}
         eventually(lambda: http.post(f"{cluster.urls[0]}/api/works", json=works).is_success)
+        set_clock(monkeypatch, START.timestamp() + 20 * 30)
         accept_loss(cluster, cluster.tip)
         eventually(lambda: cluster.backends[0].note("went-on-7"))
         cluster.save(no_reading=[(4, 5)], times=15)
-        cluster.save(times=10)
-        raised = rises(cluster)
-    assert raised in ([], ["no_reading-10"])
-    with symptom():
-        assert not raised
+        cluster.save(no_reading=[] if is_back else [(4, 5)], times=20)
+        assert rises(cluster) == ([] if is_back else ["no_reading-29"])
+        (works,) = answered(f"{cluster.urls[0]}/api/works")
+        assert (works["state"], works["over_round"]) == ("over", 20)
 
 
 def test_a_restored_stuck_gauge_pages_before_its_next_report(tmp_path):

@@ -63,6 +63,7 @@ def change(what, alarm, number, comment=None):
     fields = {"change": what, "alarm": alarm, "round": number, "shelved": what == "shelved"}
     return fields | {
         "sensors": {"count": 1},
+        "time": saved_round(number)["time"],
         "action": comment and {"comment": comment, "time": saved_round(number)["time"]},
     }
 
@@ -549,6 +550,10 @@ DOCTORED = {
     ),
     "a run of late verdicts raises nothing": ("alarms", save_late_verdicts),
     "a shelf outlasts its time": ("alarms", shelve_too_long),
+    "a shelf ends before its time": (
+        "webhook",
+        lambda run: delivery_of(run, "unshelved").update(changes=[change("unshelved", "outlier-6-2", 3)]),
+    ),
     "a shelf is lengthened by a late date": ("webhook", postdate_shelving),
     "a raised alarm is not delivered": ("webhook", lose_delivery("raised")),
     "a confirmed action is not delivered": ("webhook", lose_delivery("acknowledged")),

@@ -8,7 +8,6 @@ from typing import Final, Literal, NamedTuple
 
 from msgspec import Struct
 
-from oddspan.alarms.leaps import Leap, TimeShift
 from oddspan.api.models import ActionKind, AlarmKind, AlarmState, ChangeKind, UnsavedKind, WorksKind
 from oddspan.detect.limits import LimitName
 from oddspan.log.decision import Ranges
@@ -88,18 +87,14 @@ class Rise(NamedTuple):
 
 
 class Shelf(NamedTuple):
-    """It ends with the first round from `until_ms` on. An earlier version's goes by its round."""
+    """It ends with the first round or `ClockNote` from `until_ms` on, or else with `until_round`."""
 
     act: int
     until_round: int
     until_ms: int | None
-    shift: TimeShift = TimeShift()
-
-    def after(self, leap: Leap) -> "Shelf":
-        if self.until_ms is None:
-            return self
-        shift = self.shift.after(leap)
-        return self._replace(until_ms=self.until_ms + self.shift.back_ms - shift.back_ms, shift=shift)
+    """The first release had none."""
+    shift: tuple[int] = (0,)
+    """How far earlier releases had moved it back with the rounds' times."""
 
 
 class StoredAction(NamedTuple):
@@ -180,7 +175,7 @@ class StoredEvent(Struct, frozen=True, array_like=True, omit_defaults=True):
     act: int | None = None
     """The `cleared` that follows a reset has that act too, for its time, but is not an action."""
     time_ms: int | None = None
-    """That of the page that it tells of, if its round is earlier."""
+    """That of the `ClockNote` that made it, or of the page that it tells of if its round is earlier."""
 
     @property
     def rise(self) -> Rise:

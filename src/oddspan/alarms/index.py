@@ -293,9 +293,9 @@ class AlarmIndex(Episodes):
         for works_id, works in sorted((unsaved | saved).items()):
             found = own.get(works.nonce)
             self.memory.works[works_id] = works = works._replace(booking=(found or works).booking)
-            if found and found.id in over:
+            if found and found.id in over and (works.ended or not found.ended):
                 schedule.over[works_id] = over[found.id]
-            elif not works.ended:
+            elif not works.ended or (found and found.ended and found.id in live):
                 schedule.bookings[works_id] = live.get(found.id, works.booking) if found else works.booking
 
     def _recall_shelves(self) -> None:

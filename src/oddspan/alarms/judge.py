@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from oddspan.alarms.events import Rise, Shelf, StoredAction, StoredAlarm, StoredEvent
 from oddspan.alarms.findings import ActionOutcome, Finding, LogPosition, Paged, Started, WorksEvent, decoded
-from oddspan.alarms.notes import Act, Action, EndWorks, Pin, PlanWorks
+from oddspan.alarms.notes import Act, Action, ClockNote, EndWorks, Pin, PlanWorks
 from oddspan.alarms.panel import Find, Panel
 from oddspan.alarms.reading import ReadableLog, round_beside
 from oddspan.alarms.stretches import is_among
@@ -30,7 +30,7 @@ from oddspan.site.model import Site
 
 _WORKS_CHANGES: Final[dict[type, WorksKind]] = {PlanWorks: "works_planned", EndWorks: "works_ended"}
 _LOST: Final = "a restore has lost the revision that named its sensors; they may still be damaged"
-_Content = Action | Paged | Started
+_Content = Action | ClockNote | Paged | Started
 _NOTE: Final[msgspec.msgpack.Decoder[_Content]] = msgspec.msgpack.Decoder(_Content)
 
 
@@ -134,9 +134,8 @@ class AlarmJudge:
         if revised := decision.revision != self._panel.tracker.revision:
             memory.charges = {s: charge for s, charge in memory.charges.items() if is_among(s, site.roster)}
         events = self._panel.take_round(decision, site)
-        if revised or self._schedule.leap or self._schedule.lag:
-            for works_id, booking in self._schedule.bookings.items():
-                memory.works[works_id] = memory.works[works_id]._replace(booking=booking)
+        for works in map(memory.works.__getitem__, self._schedule.bookings if revised else ()):
+            memory.works[works.id] = works._replace(booking=works.booking.placed(site))
         memory.inexact += decision.status in ("incomplete", "refused")
         for sensor, parts in decision.charges:
             last, report = memory.charges.get(sensor), (decision.round, parts)
@@ -154,6 +153,9 @@ class AlarmJudge:
             site = self._history.sites[verdict.revision]
             self._recall_round(verdict, site, log)
             finding = Finding(self._panel.take_late(verdict, site, self._finder(), note.number, self._site))
+        elif isinstance(content, ClockNote):
+            self._schedule.lag_ms = content.lag_ms
+            finding = Finding(self._panel.take_time(content.now_ms, note.number))
         elif isinstance(content, Paged):
             finding = self._take_paged(content)
         elif isinstance(content, Started):
@@ -261,7 +263,7 @@ class AlarmJudge:
             round_ms = schedule.time_ms(round, self._site)
             time_ms = act.stamp.now_ms and max(act.stamp.now_ms, round_ms)
             if isinstance(act, Act) and act.lasts_ms:
-                until_ms = max(schedule.clock_ms or round_ms, round_ms) + act.lasts_ms
+                until_ms = (time_ms or round_ms) + act.lasts_ms
                 rounds = math.ceil((until_ms - round_ms) / schedule.step(self._site))
                 shelf = Shelf(note, round + rounds, until_ms)
         change = act.change if isinstance(act, Act) else _WORKS_CHANGES.get(type(act))
@@ -283,8 +285,8 @@ class AlarmJudge:
 
     def _are_over(self, act: EndWorks) -> bool:
         """In a standstill they run out by the clock."""
-        booking, now_ms = self._schedule.bookings.get(act.id), self._schedule.clock_ms
-        return booking is None or (now_ms is not None and booking.end_ms <= now_ms)
+        booking, now_ms = self._schedule.bookings.get(act.id), act.stamp and act.stamp.now_ms
+        return not booking or bool(self._memory.works[act.id].ended or (now_ms and booking.end_ms <= now_ms))
 
     def _retired_pins(self) -> list[int]:
         site = self._latest_site
@@ -307,9 +309,7 @@ class AlarmJudge:
             booking = self._schedule.book(works_id, act, self._memory.mark.rounds, self._site)
             works[works_id] = Planned(works_id, act.nonce, booking, deed, None)
         else:
-            works_id, schedule = act.id, self._schedule
-            schedule.end(
-                works_id, schedule.earliest_ms(self._memory.mark.rounds, self._site, schedule.clock_ms)
-            )
+            works_id = act.id
+            self._schedule.end(works_id, self._memory.mark.rounds, self._site, act.stamp and act.stamp.now_ms)
             works[works_id] = works[works_id]._replace(ended=deed)
         return WorksEvent(max(deed.round, 0), self._site.revision, works_id, works[works_id].booking, note)

@@ -1,4 +1,4 @@
-"""What the replicated log of notes holds: operators' actions, and the webhook's progress."""
+"""What the replicated log of notes holds: operators' actions, the time, and the webhook's progress."""
 
 from typing import NamedTuple
 
@@ -95,6 +95,14 @@ class EndWorks(Struct, frozen=True, array_like=True, tag=10):
     operator: str
     comment: str
     stamp: ActionStamp | None = None
+
+
+class ClockNote(Struct, frozen=True, array_like=True, tag=30):
+    """What the stations' clock showed. Earlier releases pass over it, and take over its events."""
+
+    now_ms: int
+    lag_ms: int
+    """How far the rounds' times are behind that clock, as with a slow logger."""
 
 
 Action = Act | Pin | PlanWorks | EndWorks

@@ -4,7 +4,7 @@ Every change of an alarm is made by `apply`, from an event. So a panel that is g
 holds the same alarms and shelves as the one that made them.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Final
 
 from msgspec import Struct, field
@@ -50,8 +50,6 @@ class Panel(Struct, omit_defaults=True):
     """The last alarms that have cleared, with their sensors and that round. An old page may be of one."""
     unraised: list[Rise] = field(default_factory=list)
     """Latched alarms that it had found, and that the saved events lack. They rise with the next record."""
-    newly_shelved: set[str] = field(default_factory=set)
-    """The tags that have been shelved since the last round."""
     once_seen: set[str] = field(default_factory=set)
     """The active alarms that have had a shelf or a restore since they last rose. They count as seen."""
     outlived: set[tuple[str, int]] = field(default_factory=set)
@@ -138,8 +136,7 @@ class Panel(Struct, omit_defaults=True):
         step.cleared.update(dict.fromkeys(self.uncleared))
         self.uncleared = []
         self.paged = {name: round for name, round in self.paged.items() if round > decision.round}
-        freed = [alarm for tag in self._run_out(site) for alarm in self._with_tag(tag) if alarm.shelf]
-        events = [self._record("unshelved", replace(alarm, shelf=None)) for alarm in freed]
+        freed, events = self._unshelve(self._over_with_round(site))
         events += self._events_of(step) + self._unmute(freed, None)
         return events + self._raise_restored_absences(decision)
 
@@ -215,7 +212,6 @@ class Panel(Struct, omit_defaults=True):
             named = [alarm for alarm in named if deed.shelf or alarm.tag in self.shelves]
             moved = {each.id: each for alarm in named for each in self._sharing_a_shelf(alarm, deed.shelf)}
             others = [moved[name] for name in sorted(moved.keys() - {alarm.id for alarm in named})]
-            self.newly_shelved |= {alarm.tag for alarm in named}
             events = [
                 self._record(act.change, replace(each, shelf=deed.shelf), note) for each in named + others
             ]
@@ -223,8 +219,7 @@ class Panel(Struct, omit_defaults=True):
         events = []
         for alarm in named:
             if act.reset:  # What was shelved is over, and new damage must page.
-                freed = [each for each in self._with_tag(alarm.tag) if each.shelf]
-                events += [self._record("unshelved", replace(each, shelf=None)) for each in freed]
+                events += self._unshelve([alarm.tag])[1]
                 alarm = replace(alarm, shelf=None)
             first = note if alarm.acknowledged is None else alarm.acknowledged
             events.append(self._record(act.change, replace(alarm, acknowledged=first), note))
@@ -235,15 +230,22 @@ class Panel(Struct, omit_defaults=True):
                 events.append(self._record("cleared", ended, note))
         return events
 
+    def take_time(self, now_ms: int, note: int | None) -> list[StoredEvent]:
+        """By the stations' clock."""
+        freed, events = self._unshelve(self.run_out(now_ms))
+        return [replace(each, time_ms=now_ms) for each in events + self._unmute(freed, note)]
+
+    def run_out(self, time_ms: int) -> set[str]:
+        """The tags of the shelves that are over by then."""
+        return {tag for tag, own in self.shelves.items() if own.until_ms and own.until_ms <= time_ms}
+
     def take_restore(self, rounds: int, notes: int, note: int) -> list[StoredEvent]:
         """The log went on from so many rounds and notes, and may have lost any action on its alarms.
 
         So older shelves end, and the next listings of an older alarm are a second failure.
         """
         self.restored = rounds, notes
-        older = sorted(tag for tag, shelf in self.shelves.items() if shelf.act < notes)
-        freed = [alarm for tag in older for alarm in self._with_tag(tag) if alarm.shelf]
-        events = [self._record("unshelved", replace(alarm, shelf=None)) for alarm in freed]
+        freed, events = self._unshelve(tag for tag, shelf in self.shelves.items() if shelf.act < notes)
         for alarm in map(self.alarms.__getitem__, self.tracker.latches):
             if self._is_restored(alarm):
                 self.once_seen.add(alarm.id)
@@ -329,24 +331,16 @@ class Panel(Struct, omit_defaults=True):
         """Those on its tag's present shelf. A new shelf takes the active one too."""
         return [each for each in self._with_tag(alarm.tag) if each.shelf or (new and each.cleared is None)]
 
-    def _run_out(self, site: Site) -> list[str]:
-        """Takes the shelves into the last round. Returns the tags of those that are over, in order."""
-        schedule = self.tracker.schedule
-        if schedule.leap:
-            self.shelves.update({tag: shelf.after(schedule.leap) for tag, shelf in self.shelves.items()})
-        if lag := schedule.lag:
-            self.shelves.update(
-                {tag: own.after(lag) for tag, own in self.shelves.items() if tag in self.newly_shelved}
-            )
-        self.newly_shelved.clear()
+    def _over_with_round(self, site: Site) -> set[str]:
+        """The count of rounds ends a shelf where the times have gone back, and no clock is kept."""
+        schedule, outlived, self.outlived = self.tracker.schedule, self.outlived, set()
+        timed = self.run_out(schedule.time_ms(self._round, site)) if schedule.dated else set()
+        shelves = self.shelves.items()
+        return timed | {t for t, own in shelves if self._round >= own.until_round or (t, own.act) in outlived}
 
-        def is_over(shelf: Shelf) -> bool:
-            if shelf.until_ms is None:
-                return self._round >= shelf.until_round
-            return schedule.time_ms(self._round, site) >= shelf.until_ms
-
-        outlived, self.outlived = self.outlived, set()
-        return sorted(tag for tag, own in self.shelves.items() if is_over(own) or (tag, own.act) in outlived)
+    def _unshelve(self, tags: Iterable[str]) -> tuple[list[StoredAlarm], list[StoredEvent]]:
+        freed = [alarm for tag in sorted(tags) for alarm in self._with_tag(tag) if alarm.shelf]
+        return freed, [self._record("unshelved", replace(alarm, shelf=None)) for alarm in freed]
 
     def _named(self, act: Act, find: Find) -> list[StoredAlarm]:
         found = filter(None, (self.alarms.get(name) or find(name) for name in act.alarms))

@@ -269,11 +269,14 @@ class AlarmViews(Views):
 
     def works(self, episodes: Episodes, listed: Iterable[Planned], now_ms: int | None) -> list[models.Works]:
         schedule, latest = episodes.tracker.schedule, self.under()
-        now_ms = schedule.now_ms(now_ms)
 
         def state(works: Planned) -> Literal["planned", "active", "over"]:
             earliest_ms = schedule.earliest_ms(episodes.rounds, episodes.site, now_ms)
-            if works.id not in schedule.bookings or (now_ms and works.booking.end_ms <= now_ms):
+            if (
+                works.ended
+                or works.id not in schedule.bookings
+                or (now_ms and works.booking.end_ms <= now_ms)
+            ):
                 return "over"
             return "active" if works.booking.start_ms <= earliest_ms else "planned"
 
@@ -287,7 +290,7 @@ class AlarmViews(Views):
                 region=each.booking.region,
                 planned=self._signature(each.planned),
                 ended=self._signature(each.ended) if each.ended else None,
-                over_round=each.ended.round + 1 if each.ended else schedule.over.get(each.id),
+                over_round=schedule.over.get(each.id, each.ended.round + 1 if each.ended else None),
             )
             for each in listed
         ]

@@ -1,7 +1,6 @@
 """The parts that keep one station's alarms. The HTTP interface only asks them."""
 
 import asyncio
-import time
 from bisect import bisect_left
 from contextlib import suppress
 from typing import Final
@@ -10,13 +9,14 @@ import msgspec
 
 from oddspan.alarms.findings import Started
 from oddspan.alarms.index import AlarmIndex
-from oddspan.alarms.notes import EndWorks, encode_note
+from oddspan.alarms.notes import ActionStamp, EndWorks, encode_note
 from oddspan.alarms.views import AlarmViews
 from oddspan.alerting.alertmanager import Alertmanager
 from oddspan.alerting.fetching import Fetching
 from oddspan.alerting.indexer import AlarmIndexer
 from oddspan.alerting.pager import Pager
 from oddspan.alerting.stalls import Stalls
+from oddspan.alerting.timekeeper import Timekeeper
 from oddspan.alerting.unsaved import UnsavedAlarms
 from oddspan.alerting.webhook import Webhook
 from oddspan.api.backend import Backend, Unavailable, WebOptions
@@ -38,6 +38,7 @@ class Alerting:
         self.unsaved = UnsavedAlarms(backend, self.watch, self.indexer, self.views)
         self.fetching = Fetching(backend, self.watch, self.indexer)
         self._pager = Pager(options, backend, self.watch, self.indexer, self.unsaved, self.views)
+        self.timekeeper = Timekeeper(self._pager, self.true_ms)
         self.webhook = Webhook(options, self._pager) if options.webhook else None
         dashboard = options.stations.get(self.watch.status.name, "")
         self.alertmanagers = [Alertmanager(url, dashboard, self._pager) for url in options.alertmanagers]
@@ -49,7 +50,13 @@ class Alerting:
         return 1000 * int(wall_s - self._backend.clock_error_s()) if is_true else None
 
     async def run(self) -> None:
-        parts = [self.watch.run(), self.indexer.run(), self.stalls.run(), self._tell_wanted()]
+        parts = [
+            self.watch.run(),
+            self.indexer.run(),
+            self.stalls.run(),
+            self.timekeeper.run(),
+            self._tell_wanted(),
+        ]
         if senders := [each.run() for each in (self.webhook, *self.alertmanagers) if each]:
             parts += [self._pager.run(self.stalls.is_mute), *senders]
         await together(*parts, self.fetching.run(), self._tell_of_losses())
@@ -70,21 +77,23 @@ class Alerting:
             await self._pager.pause(self.watch.status)
 
     async def _end_works(self, mark: int, notes: int) -> None:
-        """Those that were planned within so many notes, and are under way. An early end may be lost."""
+        """Those that were planned within so many notes, and are under way. An early end may be lost.
 
-        def under_way(index: AlarmIndex) -> list[int]:
+        They end now, so they still excuse the lost rounds that a feed judges again.
+        """
+        now_ms = self.timekeeper.now_ms()
+
+        def under_way(index: AlarmIndex) -> tuple[list[int], ActionStamp]:
             older = (
                 each for each in index.memory.works.values() if (index.first_with(each.nonce) or 0) < notes
             )
-            return [
-                each.id
-                for each in self.views.works(index, older, self.true_ms(time.time()))
-                if each.state == "active"
-            ]
+            active = [each.id for each in self.views.works(index, older, now_ms) if each.state == "active"]
+            return active, ActionStamp(self.views.time_ms(0), now_ms, index.tracker.schedule.step_ms)
 
-        for works in await self._pager.ask(under_way):
+        active, stamp = await self._pager.ask(under_way)
+        for works in active:
             name = f"works-after-{mark}-{works}"
-            await self._pager.save(encode_note(EndWorks(name.encode(), works, "", _RESTORED)), name)
+            await self._pager.save(encode_note(EndWorks(name.encode(), works, "", _RESTORED, stamp)), name)
 
     def _notes_among(self, records: int) -> int:
         """How many of the log's first so many records are notes."""

@@ -49,6 +49,7 @@ class Status:
     the latest revision can raise no alarm, and of sensors whose rounds keep having too few readings, in a
     channel with `due_seconds`. `late` counts the saved late verdicts.
     `indexing`: it answers for rounds already, and `serving` only waits for its alarms to be worked out.
+    `records_lag_s` is how far the rounds' times are behind `now` because the loggers' clocks are slow.
     """
 
     name: str
@@ -71,6 +72,7 @@ class Status:
     cannot_alarm: tuple[str, ...] = ()
     late: int = 0
     indexing: bool = False
+    records_lag_s: float = 0
 
 
 @dataclass(frozen=True)

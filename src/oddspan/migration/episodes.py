@@ -5,6 +5,7 @@ from typing import Final
 from msgspec import Struct, field
 
 from oddspan.alarms.events import Shelf
+from oddspan.migration.leaps import shelf_after
 from oddspan.migration.rules import LegacyTracker
 from oddspan.site.model import Site
 
@@ -60,7 +61,7 @@ def holds(shelf: Shelf, tracker: LegacyTracker, site: Site) -> bool:
 def follow_shelves(shelves: dict[str, Shelf], tracker: LegacyTracker, site: Site) -> list[str]:
     """Takes them into the tracker's last round. Returns the tags of those that have run out, in order."""
     if leap := tracker.schedule.leap:
-        shelves.update({tag: shelf.after(leap) for tag, shelf in shelves.items()})
+        shelves.update({tag: shelf_after(shelf, leap) for tag, shelf in shelves.items()})
     return sorted(tag for tag, shelf in shelves.items() if not holds(shelf, tracker, site))
 
 

@@ -9,10 +9,10 @@ from collections.abc import Callable
 
 from msgspec import Struct, field
 
-from oddspan.alarms.leaps import Leap
 from oddspan.alarms.notes import ActionStamp, PlanWorks
 from oddspan.alarms.works import Booking
 from oddspan.log.decision import Decision, Ranges, ranges
+from oddspan.migration.leaps import Leap, booking_after
 from oddspan.migration.versions import keeps_stated_ends
 from oddspan.site.model import Site
 
@@ -91,7 +91,9 @@ class LegacySchedule(Struct, omit_defaults=True):
             self.former_rounds = decision.round + 1
         if self.leap:
             leap, step_ms = self.leap, self.step(site)
-            self.bookings = {works_id: each.after(leap, step_ms) for works_id, each in self.bookings.items()}
+            self.bookings = {
+                works_id: booking_after(each, leap, step_ms) for works_id, each in self.bookings.items()
+            }
         if decision.time_ms is not None:
             if self.dated and self.dated[0] == decision.round - 1:
                 self.gaps_ms = [*self.gaps_ms[-1:], decision.time_ms - self.dated[1]]

@@ -50,7 +50,10 @@ async def status(station: Station) -> Response:
     now_ms = station.now_ms()
     now = None if now_ms is None else f"{datetime.fromtimestamp(now_ms / 1000, UTC):%Y-%m-%dT%H:%M:%SZ}"
     cannot_alarm = *station.views.cannot_alarm, *station.uncompared.warnings(station.backend.site).values()
-    status = replace(station.alerting.stalls.status(), now=now, cannot_alarm=cannot_alarm)
+    lag_s = station.alerting.timekeeper.lag_ms / 1000
+    status = replace(
+        station.alerting.stalls.status(), now=now, cannot_alarm=cannot_alarm, records_lag_s=lag_s
+    )
     if status.serving and not station.alerting.indexer.has_started:
         # Whoever restarts the stations in turn waits for this, and must not take the last alarms away.
         status = replace(status, serving=False, indexing=True, reason="working out its alarms")

@@ -1,4 +1,4 @@
-# Open: a restore pages past absences that works had excused
+# A restore pages past absences that works had excused
 
 **Found by** a model testing the alarms.
 
@@ -6,7 +6,7 @@
 
 **Cause.** A restore ends older works, because their early end may be lost. They end at the backup's time.
 
-**Why it stays.** Suppose that the works were ended early just after the backup, and that the gauge then dropped out while the stations were down. Nobody has been paged for that absence, so it must rise.
+**Why it stayed for a release.** Suppose that the works were ended early just after the backup, and that the gauge then dropped out while the stations were down. Nobody has been paged for that absence, so it must rise.
 The backup and the feed's records are the very same as when the works went on. A station must therefore page in both cases or in neither, and a page too many is the lesser harm.
 
-**Test.** `test_a_lost_absence_that_works_excused_does_not_rise_when_it_is_judged_again` is expected to fail.
+**Fixed** by [the stations' clock](../site-clock.md).

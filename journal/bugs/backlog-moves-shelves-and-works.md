@@ -1,4 +1,4 @@
-# Open: a backlog moves new shelves and works into the past
+# A backlog moves new shelves and works into the past
 
 **Found by** a model testing under load.
 
@@ -6,12 +6,12 @@
 
 **Cause.** The fix for a logger's slow clock. If the round after an action is far behind the true time, what was just begun moves back with it. That round can be a backlog's oldest.
 
-**Why it stays.** A log does not say when its rounds came, so a backlog and a slow clock leave the same log. Without the move, a slow clock prolongs a shelf by its whole error, and hides growth. A page too many is the lesser harm.
+**Why it stayed for a release.** A log does not say when its rounds came, so a backlog and a slow clock leave the same log. Without the move, a slow clock prolongs a shelf by its whole error, and hides growth. A page too many is the lesser harm.
 
 **Tried.** With `_mind_lag` left out, this bug's test passes, but `test_shelves_and_works_last_as_long_as_was_asked_though_the_records_clock_is_slow` fails. Up to the first round after their actions, the two logs differ in little but the size of the lag.
 
-**Left to try.** Have the leader save the true time when a shelf or works should end, and end them by that note. That needs a new kind of note.
+**The idea.** Have the leader save the true time when a shelf or works should end, and end them by that note. That needs a new kind of note.
 
-**Test.** `test_a_shelf_and_works_that_begin_before_a_backlog_keep_their_times` is expected to fail.
 
 **It also hides absences,** as a model testing the alarms found. Works that have moved back excuse their sensors' absences in the backlog.
+**Fixed** by [the stations' clock](../site-clock.md).
