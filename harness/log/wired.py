@@ -81,6 +81,8 @@ class Wired:
         self._programs, self._beat_s = {}, {}
         self._stepped_s = defaultdict(float)
         """When each station's log last took a step."""
+        self._company_s = 0.0
+        """When two stations last ran."""
         self._links = {}
         """By row and station, the gateway's end and the station's."""
 
@@ -185,6 +187,9 @@ class Wired:
         if self.stations.machines[name].busy_until_s <= self.stations.now_s:
             self._stepped_s[name] = self.stations.now_s
         desk._pair.busy_s = self.stations.now_s - self._stepped_s[name]
+        if len(self.stations.running()) > 1:
+            self._company_s = self.stations.now_s
+        desk._pair.alone_s = self.stations.now_s - self._company_s
         if name not in self.hung and (rest := desk._step()):
             rest(SimpleNamespace(send=send, refuse=refuse))
 

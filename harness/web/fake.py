@@ -218,7 +218,7 @@ class FakeBackend:
         self.serving = self.fit = True
         self.frozen = self.warning = self.wanted = None
         self.rounds_read, self.doubted, self.stalls = 0, 0, {}
-        self.recounted, self.replaced = 0, False
+        self.recounted, self.replaced, self.starts = 0, False, 0
         self.lent, self.revocations = {}, Revocations()
 
     @property
@@ -299,8 +299,8 @@ class FakeBackend:
     async def pending_late(self, limit, first):
         return self.log.pending_late[first : first + limit]
 
-    def was_replaced(self):
-        return self.replaced
+    def has_run_before(self):
+        return self.replaced or self.starts > 1
 
     async def submit(self, note, bar=None):
         await self.await_pair()
@@ -411,6 +411,7 @@ class Cluster(Log):
 
     def start(self, index):
         options = self.options[index]
+        self.backends[index].starts += 1
         if options.webhook:
             self.note_start()
         listener = self._listeners.pop(index, None) or socket.create_server((options.host, options.port))

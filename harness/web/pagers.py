@@ -132,7 +132,8 @@ class ByWebhook:
 
     def calling(self):
         """The stations that have said that no rounds are saved, and have not taken it back."""
-        return {name.split("-")[1] for name in {*self._told("not_saving")} - {*self._told("saving_again")}}
+        last = {name: change for change, name, *_ in changes(list(self.hook.accepted))}
+        return {name.split("-")[1] for name, change in last.items() if change == "not_saving"}
 
 
 class ByAlertmanager:

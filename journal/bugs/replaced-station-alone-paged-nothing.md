@@ -10,11 +10,11 @@
 
 **Cost.** The wait for that copy moves from the station's first start to the command.
 
-**What stays open.** A station that starts alone on an empty folder has no log at all. It sends `not_saving`, and judges nothing until it meets another.
+**What stayed open.** A station that starts alone on an empty folder has no log at all. It sends `not_saving`, and judges nothing until it meets another.
 Gateways tell only a log's id, not its identity, and a station that took a log from them could take the wrong one.
 
 **Attempts that failed.** Letting the election give such a station the duty makes the marked test pass, but a real station with a real gateway still paged nothing. Its desk heeds no gateway of a log that it does not hold, and judges nothing without the log's revision 0.
 Taking both from the gateways would put verdicts of an unchecked log in its queue. That was not built.
 
 **Tests.** `test_a_replaced_station_judges_rounds_though_the_others_go_down_before_its_start`.
-`test_a_station_on_an_empty_folder_judges_rounds_while_the_others_are_down` is expected to fail.
+It has [since been fixed](../paging-ahead.md).

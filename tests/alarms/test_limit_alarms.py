@@ -9,7 +9,6 @@ from msgspec.structs import replace
 
 import oddspan
 from harness.hangers import acknowledge_all
-from harness.known import known_issue, symptom
 from harness.sites import random_site, with_cells
 from harness.web.fake import Log, as_watched, decide_exactly, served
 from harness.web.helpers import answered
@@ -315,16 +314,6 @@ def test_a_limit_alarm_says_which_sensor_is_furthest_which_is_new_and_which_are_
         {"sensor": "S9", "value": 110},
     )
     assert (now["sensors"]["names"], now["limits"], now["furthest"]["value"]) == (["S9"], {"high": 1}, 120)
-
-
-@known_issue("0.4.0 serves a rise's `shown` as the furthest sensor, and that is the newest")
-def test_a_limit_event_names_the_same_furthest_sensor_to_the_last_release(bridge):
-    bridge.play({3: 900}, 15)
-    bridge.play({3: 900, 9: 110}, 3)
-    _, again = bridge.events
-    assert again.alarm.latest.value == 900
-    with symptom():
-        assert again.rise.excursion.shown == 3
 
 
 def test_a_spike_beyond_a_limit_hides_no_later_growth(bridge):

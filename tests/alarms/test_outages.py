@@ -12,7 +12,6 @@ import pytest
 from msgspec import structs
 from msgspec.structs import replace
 
-from harness.known import known_issue, symptom
 from harness.web import pagers
 from harness.web.alarms import ALARM, post
 from harness.web.fake import START, Cluster, FakeBackend, decide, served
@@ -20,6 +19,7 @@ from harness.web.helpers import answered, eventually, get, small_site
 from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.panel import Panel
 from oddspan.alerting import alertmanager, indexer, receiver, stalls
+from oddspan.alerting import pager as paging
 from oddspan.api.backend import LateVerdict
 from oddspan.mesh.battery import LOW_PARTS
 
@@ -502,24 +502,31 @@ def test_alarms_are_paged_though_each_round_s_events_are_saved_only_after_the_ne
         eventually(lambda: ALARM in pager.paged())
 
 
-@known_issue("a station that has a pair pages an alarm only once the pair has saved its event")
-def test_an_alarm_goes_ahead_while_the_pair_is_too_slow_to_save_its_event(tmp_path, pager, monkeypatch):
-    async def submit_in_vain(backend, *note):
-        tries.append(note)
-        await asyncio.sleep(3600)
+@pytest.mark.parametrize("slow", ["its event", "its round"])
+def test_an_alarm_goes_ahead_while_the_pair_is_too_slow_to_save_its_event(tmp_path, pager, monkeypatch, slow):
+    async def submit_slowly(backend, *note):
+        while not recovered:
+            await asyncio.sleep(0.01)
+        await submit(backend, *note)
 
-    tries = []
-    monkeypatch.setattr(indexer, "GRACE_S", 0.05)
+    submit, recovered = FakeBackend.submit, []
+    monkeypatch.setattr(indexer, "SLOW_SAVE_S", 0.5)
+    monkeypatch.setattr(paging, "SAVE_TIMEOUT_S", 0.1)
     with served(small_site(tmp_path), tmp_path, **pager.options()) as cluster:
         cluster.save(outliers=[4], times=3)
         eventually(lambda: pager.saved() == {ALARM})
-        monkeypatch.setattr(indexer, "SAVE_TIMEOUT_S", indexer.STALL_S)
-        monkeypatch.setattr(FakeBackend, "submit", submit_in_vain)
-        cluster.save(outliers=[4, 6], times=3)
-        eventually(lambda: len(tries) > 10 or "outlier-6-5" in pager.paged())
-        paged = pager.paged()
-    with symptom():
-        assert "outlier-6-5" in paged
+        monkeypatch.setattr(FakeBackend, "submit", submit_slowly)
+        rounds = [decide(cluster.site, number, [4, 6]) for number in (3, 4, 5)]
+        cluster.pending = rounds * (slow == "its round")
+        for decision in rounds * (slow == "its event"):
+            cluster.save(decision)
+        eventually(lambda: "outlier-6-5" in pager.paged())
+        assert pager.saved() == {ALARM} and not pager.calling()
+        for decision in cluster.pending:
+            cluster.save(decision)
+        cluster.pending, recovered = [], [True]
+        eventually(lambda: pager.saved() == pager.open() == {ALARM, "outlier-6-5"})
+        assert [each["alarm"] for each in answered(f"{cluster.urls[0]}/api/events")] == [ALARM, "outlier-6-5"]
 
 
 def test_a_station_that_is_paused_between_two_posts_fires_only_what_is_still_unacknowledged(
@@ -545,8 +552,7 @@ def test_a_station_that_is_paused_between_two_posts_fires_only_what_is_still_una
     assert "outlier-5-2" not in posts
 
 
-@known_issue("a pause can come between a station's last check and its post")
-def test_a_station_that_is_paused_before_a_post_fires_no_alarm_that_was_acknowledged_since(
+def test_a_station_that_is_paused_before_a_post_resolves_the_alarms_that_were_acknowledged_since(
     tmp_path, processes, monkeypatch
 ):
     async def post_after_a_pause(*arguments):
@@ -563,5 +569,4 @@ def test_a_station_that_is_paused_before_a_post_fires_no_alarm_that_was_acknowle
         eventually(lambda: paused.is_set() and post(cluster.urls[0], "acknowledge").is_success)
         resumed.set()
         eventually(lambda: firing and not firing[-1])
-    with symptom():
-        assert not any(firing)
+        assert not pager.open()

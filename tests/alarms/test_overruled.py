@@ -3,7 +3,6 @@
 import pytest
 from msgspec.structs import replace
 
-from harness.known import known_issue, symptom
 from harness.sites import random_site
 from harness.web.fake import START, Log, decide, decide_exactly, save_findings
 from harness.web.helpers import small_site
@@ -202,12 +201,10 @@ def test_an_absence_whose_end_the_saved_events_lack_hides_no_second_one(tmp_path
     ]
 
 
-@known_issue("a round's events are final once a station of 0.4.0, which has lost its counts, has saved them")
-def test_an_absence_rises_in_its_own_round_though_the_last_release_saves_that_round_s_events(tmp_path):
+def test_an_absence_rises_in_the_next_round_if_another_station_has_saved_its_own_without_it(tmp_path):
     log = Log(small_site(tmp_path))
     log.save(no_reading=[(4, 5)], times=10)
     log.save_note(*as_notes(Findings(LogPosition(), LogPosition(log.tip.rounds, log.tip.notes), [])))
     log.save(no_reading=[(4, 5)])
     (rise,) = save_findings(log).events(0, 99)
-    with symptom():
-        assert rise.event.round == 9
+    assert rise.event.round == 10

@@ -3,7 +3,6 @@
 import pytest
 from msgspec.structs import replace
 
-from harness.known import known_issue, symptom
 from harness.sites import random_site
 from harness.web import pagers
 from harness.web.alarms import post, set_clock, states
@@ -193,29 +192,17 @@ def test_a_lost_absence_that_works_excused_does_not_rise_when_it_is_judged_again
         assert (works["state"], works["over_round"]) == ("over", 20)
 
 
-def test_a_restored_stuck_gauge_pages_before_its_next_report(tmp_path):
+@pytest.mark.parametrize("is_stuck", [True, False])
+def test_a_restored_stuck_gauge_rises_only_if_its_next_report_shows_it_stuck(tmp_path, is_stuck):
     with served(small_site(tmp_path), tmp_path) as cluster:
         cluster.save(replace(decide(cluster.site, 0), motions=[(4, True)]))
         act(cluster, "acknowledge", "stuck-0")
         accept_loss(cluster, cluster.tip)
         eventually(lambda: cluster.backends[0].note("went-on-7"))
         cluster.save(times=3)
-        assert rises(cluster) == ["stuck-0"] * 2
-
-
-@known_issue("a restored alarm for a stuck gauge rises without a new report")
-def test_a_restored_stuck_gauge_whose_next_report_shows_it_mended_does_not_rise(tmp_path):
-    with served(small_site(tmp_path), tmp_path) as cluster:
-        cluster.save(replace(decide(cluster.site, 0), motions=[(4, True)]))
-        act(cluster, "acknowledge", "stuck-0")
-        accept_loss(cluster, cluster.tip)
-        eventually(lambda: cluster.backends[0].note("went-on-7"))
-        cluster.save(times=3)
-        cluster.save(replace(decide(cluster.site, 4), motions=[(4, False)]))
-        raised = rises(cluster)
-    assert raised in (["stuck-0"], ["stuck-0"] * 2)
-    with symptom():
-        assert len(raised) == 1
+        assert (rises(cluster), states(cluster.urls[0])) == (["stuck-0"], {"stuck-0": "standing"})
+        cluster.save(replace(decide(cluster.site, 4), motions=[(4, is_stuck)]))
+        assert rises(cluster) == ["stuck-0"] * (1 + is_stuck)
 
 
 def test_damage_that_was_paged_during_a_restore_is_not_backdated_by_a_late_feed(tmp_path, pager, monkeypatch):

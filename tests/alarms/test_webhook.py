@@ -7,7 +7,6 @@ from contextlib import closing
 
 import pytest
 
-from harness.known import known_issue, symptom
 from harness.sites import with_cells
 from harness.web import pagers, receiver
 from harness.web.alarms import ALARM, busy_log, history_to_lend, post, withheld
@@ -17,7 +16,8 @@ from harness.web.receiver import changes, handled
 from oddspan.alarms.findings import Started
 from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.notes import Delivered, encode_note
-from oddspan.alerting import indexer, stalls, webhook
+from oddspan.alerting import deliveries, indexer, stalls, webhook
+from oddspan.alerting.receiver import Receiver
 from oddspan.api.watch import StatusWatch
 from oddspan.log.decision import LACKS_REVISION, refused
 
@@ -48,6 +48,9 @@ def test_the_webhook_tells_each_change_once_in_order_when_nothing_fails(tmp_path
 
 
 def test_the_webhook_loses_nothing_through_refusals_restarts_and_failover(tmp_path, hook):
+    def saved():
+        return [each for each in list(hook.accepted) if each["saved"]]
+
     rng = random.Random(3)
     with served(small_site(tmp_path), tmp_path, stations=2, webhook=hook.url) as cluster:
         for turn in range(6):
@@ -55,8 +58,8 @@ def test_the_webhook_loses_nothing_through_refusals_restarts_and_failover(tmp_pa
             refusals = len(hook.refused)
             busy_log(cluster, turn, 60)
             eventually(lambda: len(hook.refused) > refusals)  # noqa: B023
-            hook.status, accepted = 204, len(hook.accepted)
-            eventually(lambda: len(hook.accepted) > accepted)  # noqa: B023
+            hook.status, accepted = 204, len(saved())
+            eventually(lambda: len(saved()) > accepted)  # noqa: B023
             index = "ab".index(cluster.leader)
             cluster.stop(index)
             cluster.leader = rng.choice("ab")
@@ -65,14 +68,16 @@ def test_the_webhook_loses_nothing_through_refusals_restarts_and_failover(tmp_pa
         cluster.save(unreached=[(0, 1)], times=14)
         cluster.save(times=10)
         last = cluster.tip.rounds - 1
-        eventually(lambda: changes(hook.accepted)[-1][2] == last)
+        eventually(lambda: changes(saved())[-1][2] == last)
         url, events = f"{cluster.urls[0]}/api/events", []
         while page := get(url, after=len(events), limit=1000):
             events += page
     first = {}
-    for delivery in hook.accepted:
+    for delivery in saved():
         assert first.setdefault(delivery["sequence"], delivery) == delivery
-    sent = [change for delivery in handled(hook.accepted) for change in delivery["changes"]]
+    sent = [
+        change for each in handled(hook.accepted) for change in each["changes"] if change["kind"] != "saving"
+    ]
     assert sent == [{key: event[key] for key in sent[0]} for event in events]
 
 
@@ -660,7 +665,6 @@ def test_a_moment_without_a_pair_cuts_no_pause_short(tmp_path, hook, monkeypatch
     assert not told(hook, "raised")
 
 
-@known_issue("the number of an open not_saving is lost with the folder and the end of the log")
 def test_a_call_for_help_is_taken_back_though_a_restore_has_lost_the_one_before(tmp_path, hook, impatient):
     site = small_site(tmp_path)
     with served(site, tmp_path, webhook=hook.url) as lost:
@@ -669,14 +673,13 @@ def test_a_call_for_help_is_taken_back_though_a_restore_has_lost_the_one_before(
         lost.saving = True
         eventually(lambda: lost.save() or told(hook, "saving_again"))
         lost.saving = False
-        eventually(lambda: len({*told(hook, "not_saving")}) == 2)
+        eventually(lambda: len(told(hook, "not_saving")) == 2)
     shutil.rmtree(lost.options[0].folder)
     with closing(Cluster(site, tmp_path, 1, webhook=hook.url)) as restored:
         restored.backends[0].replaced = True
         restored.start(0)
         eventually(lambda: restored.save() or len(told(hook, "saving_again")) == 2)
-    with symptom():
-        assert told(hook, "saving_again") == told(hook, "not_saving")
+    assert told(hook, "saving_again") == told(hook, "not_saving")
 
 
 def test_a_folder_that_is_rolled_back_amid_a_standstill_takes_its_call_for_help_back(
@@ -684,16 +687,14 @@ def test_a_folder_that_is_rolled_back_amid_a_standstill_takes_its_call_for_help_
 ):
     with served(small_site(tmp_path), tmp_path, webhook=hook.url) as cluster:
         cluster.backends[0].stalls = {"rounds": "the logger has stopped"}
-        eventually(lambda: told(hook, "not_saving") and cluster.backends[0].notes_named("calling_"))
+        eventually(lambda: told(hook, "not_saving"))
         cluster.stop(0)
         shutil.rmtree(cluster.options[0].folder)
         cluster.backends[0].stalls = {}
         cluster.start(0)
-        cluster.save()
-        eventually(lambda: told(hook, "saving_again") == told(hook, "not_saving"))
+        eventually(lambda: cluster.save() or told(hook, "saving_again") == told(hook, "not_saving"))
 
 
-@known_issue("a folder that is rolled back unawares forgets its open not_saving")
 def test_a_folder_that_is_rolled_back_to_before_a_call_for_help_takes_that_back(tmp_path, hook, impatient):
     with served(small_site(tmp_path), tmp_path, webhook=hook.url) as cluster:
         cluster.saving = False
@@ -702,10 +703,8 @@ def test_a_folder_that_is_rolled_back_to_before_a_call_for_help_takes_that_back(
         shutil.rmtree(cluster.options[0].folder)
         cluster.saving = True
         cluster.start(0)
-        cluster.save(outliers=[4], times=3)
-        eventually(lambda: noted(cluster))
-    with symptom():
-        assert told(hook, "saving_again") == told(hook, "not_saving")
+        eventually(lambda: cluster.save() or told(hook, "saving_again"))
+    assert told(hook, "saving_again") == told(hook, "not_saving")
 
 
 def test_a_saved_alarm_is_delivered_while_a_later_one_is_still_being_saved(tmp_path, hook, monkeypatch):
@@ -725,3 +724,19 @@ def test_a_saved_alarm_is_delivered_while_a_later_one_is_still_being_saved(tmp_p
         eventually(lambda: len(hook.refused) > refused + 1)
         hook.status = 204
         eventually(lambda: told(hook, "raised") == ["outlier-4-2"])
+
+
+def test_a_later_alarm_does_not_wait_behind_a_flood(tmp_path, hook, impatient, monkeypatch):
+    async def post_slowly(own, body, *path):
+        await asyncio.sleep(0 if told(hook, "unsaved_raised") else 0.1)
+        await send(own, body, *path)
+
+    send = Receiver.post
+    monkeypatch.setattr(Receiver, "post", post_slowly)
+    monkeypatch.setattr(deliveries, "in_batches", lambda changes: ([each] for each in changes))
+    with served(small_site(tmp_path, 400), tmp_path, webhook=hook.url) as cluster:
+        cluster.save(outliers=range(300), top=[], times=3)
+        cluster.save(outliers=range(301), top=[], times=3)
+        eventually(lambda: "outlier-300-5" in told(hook, "raised"))
+    assert told(hook, "unsaved_raised") == ["outlier-300-5"]
+    assert len(told(hook, "raised")) == 301

@@ -1,6 +1,7 @@
 """Real stations that cannot save still tell the webhook, and lose it no saved alarm."""
 
 import resource
+import shutil
 import time
 
 import numpy as np
@@ -136,3 +137,24 @@ def test_an_alertmanager_alone_is_told_of_a_crack_while_nothing_can_be_saved(tmp
     limit_files(resource.RLIM_INFINITY) if are_full else processes.spawn(cluster["a"]["argv"])
     until(lambda: not (unsaved() or manager.firing("OddspanNotSaving")))
     assert any(each["labels"]["alarm"].startswith("outlier-2-") for each in manager.firing())
+
+
+def test_a_station_on_an_empty_folder_pages_a_crack_while_the_others_are_down(tmp_path, processes):
+    def unsaved():
+        return [each["labels"] for each in manager.firing() if "unsaved" in each["annotations"]]
+
+    site, manager = opening_crack(tmp_path), Manager(processes, tmp_path).start()
+    _, cluster = processes.up(site, tmp_path / "data", "--speed", 60, "--alertmanager", manager.url)
+    saved = processes.rounds(url := cluster["c"]["url"], at_least=5)
+    for name in "abc":
+        kill(cluster[name])
+    shutil.rmtree(cluster["c"]["data"])
+    processes.spawn(cluster["c"]["argv"])
+    paged = until(lambda: [each["alarm"] for each in unsaved() if each["sensor"] == site.names[2]])
+    for name in "ab":
+        processes.spawn(cluster[name]["argv"])
+    until(lambda: not (unsaved() or manager.firing("OddspanNotSaving")))
+    assert processes.http.get(f"{cluster['a']['url']}/api/events", params={"alarm": paged[0]}).json()
+    rounds = processes.rounds(url)
+    assert rounds[: len(saved)] == saved
+    assert_exact(site, rounds)

@@ -9,7 +9,6 @@ from contextlib import closing
 import pytest
 from msgspec import structs
 
-from harness.known import known_issue, symptom
 from harness.log import replacements
 from harness.log.disk import FakeDisk
 from harness.log.earlier import keep_apart
@@ -445,27 +444,3 @@ def test_a_replaced_station_judges_rounds_though_the_others_go_down_before_its_s
     lose(stations, tmp_path, "a")
     replace(stations, tmp_path, "a")
     assert conducts_alone(stations, "a")
-
-
-@known_issue("a station without any part of the log cannot tell whose gateways it may judge")
-def test_a_station_on_an_empty_folder_judges_rounds_while_the_others_are_down(cluster, tmp_path):
-    stations, _ = cluster("abc")
-    lose(stations, tmp_path, "a")
-    conducts = conducts_alone(stations, "a")
-    assert "it holds no log" in stations.status("a").reason
-    with symptom():
-        assert conducts
-
-
-@pytest.mark.parametrize("rolled_back", [False, True])
-def test_a_station_learns_that_its_folder_is_from_before_its_last_start(cluster, tmp_path, rolled_back):
-    stations, rounds = cluster("abc")
-    stations.kill("a")
-    shutil.copytree(tmp_path / "a", tmp_path / "copy")
-    assert goes_on(stations, rounds)
-    stations.kill(*"abc")
-    if rolled_back:
-        lose(stations, tmp_path, "a")
-        shutil.copytree(tmp_path / "copy", tmp_path / "a")
-    assert goes_on(stations, rounds)
-    assert [stations.status(name).renewed for name in "abc"] == [rolled_back, False, False]

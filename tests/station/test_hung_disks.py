@@ -2,7 +2,6 @@
 
 import pytest
 
-from harness.known import cases, known_issue, symptom
 from harness.log.wired import wired
 
 
@@ -40,19 +39,21 @@ def test_what_a_hung_leader_alone_has_judged_is_saved_once_its_disk_answers(tmp_
         assert saved >= {name for _, name, _ in cluster.taken[:-1]}
 
 
-HUNG = known_issue("only the thread that waits for the disk puts verdicts in the queue that pages read")
-
-
-@pytest.mark.parametrize("hung_s", cases([0, 600], HUNG, 600))
-def test_a_lone_station_has_its_verdicts_ready_for_paging_though_its_disk_hangs(tmp_path, hung_s):
+@pytest.mark.parametrize("has_led", [True, False])
+def test_a_lone_station_has_its_verdicts_ready_for_paging_though_its_disk_hangs(tmp_path, has_led):
     with wired(tmp_path, 1) as cluster:
         cluster.run(12)
-        stations, left = cluster.stations, cluster.stations.leader()
+        stations, leader = cluster.stations, cluster.stations.leader()
+        left = leader if has_led else min(set("abc") - {leader})
+        machine = stations.machines[left]
+        machine.busy_until_s = stations.now_s + 90
+        cluster.run(2)
         stations.kill(*set("abc") - {left})
-        cluster.run(10)
-        before, taken = stations.status(left).pending, len(cluster.taken)
-        stations.machines[left].busy_until_s = stations.now_s + hung_s
-        cluster.run(60)
-        assert len(cluster.taken) > taken + 2
-        with symptom():
-            assert stations.status(left).pending > before + 2
+        cluster.run(80)
+        shown = machine.replica_node.pending(0, 99, cluster.desks[left].unqueued.queue)
+        verdicts = [(each.round, each.name, each.channels) for each in shown if each.status == "complete"]
+        assert {name for _, name, _ in verdicts} >= {name for _, name, _ in cluster.taken[-10:-1]}
+        cluster.run(20)
+        assert cluster.desks[left].unqueued.queue is None
+        queued = [*stations.decisions(), *machine.replica_node.pending(0, 99)]
+        assert all(each in [(own.round, own.name, own.channels) for own in queued] for each in verdicts)

@@ -7,6 +7,7 @@ from harness.sites import random_site
 from oddspan.launch.ports import Ports
 from oddspan.log.status import ReplicaStatus
 from oddspan.station.backend import StationBackend
+from oddspan.station.unqueued import UnqueuedVerdicts
 
 
 def test_the_status_says_when_time_stands_still_for_want_of_a_host(tmp_path, processes):
@@ -49,7 +50,9 @@ def test_damage_and_threads_that_hang_are_stalls(disk_s, desk_s, damage, stalls,
     backend = StationBackend(
         SimpleNamespace(replica_node=replica_node, busy_s=disk_s, revisions=revisions),
         SimpleNamespace(
-            desk=SimpleNamespace(standstill=None, intake=SimpleNamespace(fed=None)), busy_s=desk_s
+            desk=SimpleNamespace(standstill=None, intake=SimpleNamespace(fed=None)),
+            busy_s=desk_s,
+            unqueued=UnqueuedVerdicts(),
         ),
     )
     replica_node.set_fit = lambda fit: setattr(replica_node, "fit", fit)

@@ -254,13 +254,12 @@ class Tracker(Struct, omit_defaults=True):
         return found
 
     def unexcused(self, decision: Decision) -> list[AlarmId]:
-        """The shared ones with a sensor that this, the last round, shows neither back nor out of service."""
+        """The shared ones with a sensor that this, the last round, shows to be in that state unexcused."""
         listed = {"unreached": decision.unreached, "no_reading": decision.no_reading}
-        return [
-            alarm
-            for alarm, sensors in (self.wanting() if decision.status != "refused" else {}).items()
-            if alarm.kind in REPORTED or without(common(sensors, listed[alarm.kind]), self.excused_sensors)
-        ]
+        shown = {kind: without(sensors, self.excused_sensors) for kind, sensors in listed.items()}
+        shown |= {kind: absences.reports(kind, decision)[0] for kind in REPORTED}
+        wanting = self.wanting() if decision.status != "refused" else {}
+        return [alarm for alarm, sensors in wanting.items() if common(sensors, shown[alarm.kind])]
 
     def listed(self, kind: RunKind) -> list[tuple[int, int, int]]:
         return self.runs.listed(kind)

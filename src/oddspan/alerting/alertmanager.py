@@ -11,7 +11,7 @@ All times are by the Alertmanager's clock, as that decides whether an alert has 
 import asyncio
 import sys
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from contextlib import aclosing, suppress
 from datetime import UTC, datetime, timedelta
 from functools import partial
@@ -166,19 +166,27 @@ class Alertmanager:
         await self._fire(calls := self._not_saving())
         self._calls = calls or self._calls
         for find in self._unacknowledged, self._ahead:
-            with suppress(Unavailable, StoreError):
-                async for part in find():
-                    await self._fire([each for each in part if each.identity not in self._told])
+            await self._fire_new(find)
+
+    async def _fire_new(self, find: Callable[[], AsyncIterator[list[Alert]]]) -> dict[Identity, Alert]:
+        """Returns all that it has found."""
+        found: dict[Identity, Alert] = {}
+        with suppress(Unavailable, StoreError):
+            async for part in find():
+                await self._fire([each for each in part if each.identity not in self._told])
+                found |= {each.identity: each for each in part}
+        return found
 
     async def _reconcile(self) -> None:
         """What is firing is read first, so that the log that it is held against is at least as new."""
+        ahead = await self._fire_new(self._ahead) if self._pager.indexer.is_slow else {}
         query = urlencode({"filter": f'log=~"{self._pager.watch.status.log}|none"'})
         reply = await self._receiver.get(f"{_ALERTS}?{query}")
         firing = {each.identity: each for each in msgspec.json.decode(reply.body, type=list[Alert])}
         if not await self._catches_up():
             return await self._add()
         self._told = {key: when for key, when in self._told.items() if key in firing}
-        wanted = await self._renew(self._not_saving(), firing)
+        wanted = ahead | await self._renew(self._not_saving(), firing)
         async for part in self._unacknowledged():
             wanted |= await self._renew(part, firing)
         self._told = {key: when for key, when in self._told.items() if key in wanted}
@@ -188,8 +196,9 @@ class Alertmanager:
         answered = list(filter(self._has_ended, own))
         await self._resolve([(each, "It saves again") for each in answered])
         self._calls = [each for each in own if each not in answered]
+        may_come = len(calls) > len(answered) or self._pager.indexer.is_slow
         for start in range(0, len(others), _AT_ONCE):
-            over = partial(self._over, others[start : start + _AT_ONCE], len(calls) > len(answered))
+            over = partial(self._over, others[start : start + _AT_ONCE], may_come)
             await self._resolve(await self._pager.ask(over))
 
     async def _renew(self, alerts: list[Alert], firing: dict[Identity, Alert]) -> dict[Identity, Alert]:
@@ -258,32 +267,34 @@ class Alertmanager:
         labels = {"alertname": NOT_SAVING, **self._cluster, "station": station}
         return [Alert(labels, told | {"dashboard": self._dashboard})]
 
-    def _is_own(self, call: Alert) -> bool:
+    def _is_ours(self, alert: Alert) -> bool:
         """The site may have been renamed since. Only a station without a log goes by that name."""
-        cluster, labels = self._cluster, call.labels
-        is_ours = labels.get("log") == cluster["log"] or labels.get("site") == cluster["site"]
-        return is_ours and labels.get("station") == self._pager.watch.status.name
+        cluster, labels = self._cluster, alert.labels
+        return labels.get("log") == cluster["log"] or labels.get("site") == cluster["site"]
+
+    def _is_own(self, call: Alert) -> bool:
+        return self._is_ours(call) and call.labels.get("station") == self._pager.watch.status.name
 
     def _has_ended(self, call: Alert) -> bool:
         rounds = call.annotations.get("rounds", "")
         return self._pager.has_ended(int(rounds) if rounds.isdecimal() else -1, not self._has_called)
 
-    def _over(self, alerts: list[Alert], one_is_alone: bool, index: AlarmIndex) -> list[tuple[Alert, str]]:
-        """With their outcomes. A rise that the log lacks stays while a lone station may yet bring it."""
+    def _over(self, alerts: list[Alert], may_come: bool, index: AlarmIndex) -> list[tuple[Alert, str]]:
+        """With their outcomes. A rise that the log lacks stays if it `may_come`, as from a lone station."""
         views, cluster, over = self._pager.views.of(self._pager.backend.site), self._cluster, []
         for alert in alerts:
-            if (alert.labels.get("alertname"), alert.labels.get("log")) != (NAME, cluster["log"]):
+            if alert.labels.get("alertname") != NAME or not self._is_ours(alert):
                 continue
             is_known, outcome = False, LOST
             if episode := index.episode(alert.labels.get("alarm", "")):
                 latest = alert_of(alarm := views.alarm(episode), cluster, "")
                 if alert.identity == latest.identity and alarm.state == "new":
                     continue
-                events = index.events(0, _AT_ONCE, sys.maxsize, alarm=alarm.id) if one_is_alone else []
+                events = index.events(0, _AT_ONCE, sys.maxsize, alarm=alarm.id) if may_come else []
                 rises = (each for each in map(views.change, events) if each.change == "raised")
                 is_known = any(alert.identity == alert_of(each, cluster, "").identity for each in rises)
                 is_known, outcome = is_known or alert.identity == latest.identity, outcome_of(alarm)
-            if is_known or not (one_is_alone and "unsaved" in alert.annotations):
+            if is_known or not (may_come and "unsaved" in alert.annotations):
                 over.append((alert, outcome))
         return over
 

@@ -5,6 +5,7 @@ from dataclasses import replace
 from oddspan.alarms.episodes import NumberedEvent
 from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.ledger import SPACING
+from oddspan.alerting.indexer import Delay
 from oddspan.alerting.pager import Pager
 from oddspan.alerting.receiver import in_batches
 from oddspan.alerting.unsaved import Ahead
@@ -18,6 +19,8 @@ class SavedDeliveries:
         self._pager = pager
         self.posted: int | None = None
         """The last that this station has had accepted."""
+        self.flood = Delay()
+        """It waits while the parts of one round or note are being posted."""
         self._parts: list[Delivery] = []
         self._rises: dict[int, list[Ahead]] = {}
         """By number, of those that were looked through and are not known to be accepted."""
@@ -31,15 +34,26 @@ class SavedDeliveries:
         # Until a log has either, the stations' starts will change the numbers.
         if accepted is None and not index.progress.filed.numbered:
             return None
-        self._parts = _after(accepted, self._parts) or _after(accepted, self._next_parts(index, accepted))
+        self._parts = _after(accepted, self._parts)
+        if not self._parts:
+            self._parts = _after(accepted, self._next_parts(index, accepted))
+            self.flood.end()
+            if len(self._parts) > 1:
+                self.flood.begin("a round has many deliveries")
         return next(iter(self._parts), None)
 
-    def rises(self, index: AlarmIndex) -> dict[int, list[Ahead]]:
-        """By number, those of each round or note from the first delivery's on, as they would go ahead."""
-        if (first := self.first(index)) is None:
+    def rises(self, index: AlarmIndex, is_refused: bool = True) -> dict[int, list[Ahead]]:
+        """By number, those of each round or note that waits, as they would go ahead.
+
+        The first one's are on their way, unless its delivery `is_refused`.
+        """
+        if self.first(index) is None:
             return {}
-        self._rises = {number: each for number, each in self._rises.items() if number >= first.sequence}
-        while found := index.next_changes(max(self._rises, default=self.accepted(index))):
+        first = self._parts[-1].sequence
+        if is_refused and first not in self._rises:
+            self._rises = {}
+        self._rises = {n: each for n, each in self._rises.items() if n > first or (is_refused and n == first)}
+        while found := index.next_changes(max(self._rises, default=first - is_refused)):
             events = (each for each in found[1] if isinstance(each, NumberedEvent))
             changes = (self._pager.views.change(each) for each in events if each.event.change == "raised")
             self._rises[found[0]] = [Ahead(replace(each, change="unsaved_raised")) for each in changes]

@@ -30,6 +30,8 @@ class EarlyPage(NamedTuple):
     """The same two under the last revision of its station's log, if its own was only borrowed."""
     time_ms: int | None = None
     """Of the pending round that raised it."""
+    is_numbered: bool = True
+    """Its station had a log, so the number of its round means something."""
 
     @classmethod
     def of(cls, rise: Rise, history: History, logged: History) -> Self:
@@ -54,8 +56,8 @@ class EarlyPage(NamedTuple):
         return self.rise._replace(sensors=[], reading=None, revision=0, excursion=None)
 
     def dated(self, rise: Rise, last_ms: int | None) -> Rise:
-        """The rise with this page's time, if the log's last round is earlier."""
-        if self.time_ms is None or last_ms is None or self.time_ms <= last_ms:
+        """The rise with this page's time, if the log's last round is earlier or its own had no number."""
+        if self.time_ms is None or (self.is_numbered and (last_ms is None or self.time_ms <= last_ms)):
             return rise
         if (excursion := rise.excursion) and (sample := excursion.sample) and sample.time_ms is None:
             excursion = excursion._replace(sample=sample._replace(time_ms=self.time_ms))

@@ -32,6 +32,8 @@ PATIENCE_S: Final = 2.0
 RETRY_S: Final = 2.0
 STALL_S: Final = 15.0
 """Half a usual round. Less would let a busy disk move the lead; more delays the alarms of a stuck leader."""
+SLOW_SAVE_S: Final = 15.0
+"""A pair that takes longer from a verdict to its saved events is not waited for. Less pages more twice."""
 GRACE_S: Final = 0.5
 """Other stations leave the leader so long to save findings. Less makes the log hold more of them twice."""
 SAVE_TIMEOUT_S: Final = 10.0
@@ -110,6 +112,8 @@ class AlarmIndexer:
         """The webhook tells this when it is held up here. A refusing receiver does not count."""
         self.has_started = False
         """It has been abreast of a log that had caught up, and has not been rebuilt since."""
+        self.is_slow = False
+        """It has a pair, but its last verdicts have taken over `SLOW_SAVE_S` to become saved events."""
         self.needed = False
         """The station is alone and must page by its own log, even if that has not caught up."""
 
@@ -149,8 +153,8 @@ class AlarmIndexer:
     ) -> T:
         """Asks an index that has judged all that is saved so far. One who `is_patient` sets their own limit.
 
-        If `settled`, the findings are saved too, unless the station cannot save. Those that are `yielding`
-        reach its thread one at a time, so no other work waits for more than one.
+        If `settled`, the findings are saved too, unless the station cannot save or `is_slow`. Those that are
+        `yielding` reach its thread one at a time, so no other work waits for more than one.
         """
         await self.ready(settled, is_patient)
         try:
@@ -170,7 +174,8 @@ class AlarmIndexer:
         rounds, notes = self._watch.rounds, self._watch.status.notes
 
         def is_ready() -> bool:
-            place = self._place.settled if settled and self._can_save else self._place.taken
+            is_awaited = settled and self._can_save and not self.is_slow
+            place = self._place.settled if is_awaited else self._place.taken
             return self._opened and sum(place) >= rounds + notes
 
         try:
@@ -184,7 +189,7 @@ class AlarmIndexer:
 
     async def run(self) -> None:
         try:
-            await together(self._keep_up(), self._save_findings())
+            await together(self._keep_up(), self._save_findings(), self._time_saving())
         finally:
             self._stopped = True
             with self._thread:
@@ -210,6 +215,30 @@ class AlarmIndexer:
                 await self._submit(saved)
             except (TimeoutError, Unavailable, StoreError):
                 await asyncio.sleep(GRACE_S)
+
+    async def _time_saving(self) -> None:
+        """Times the verdicts that it knows of until their events are saved, and then the next ones."""
+        while True:
+            try:
+                async with asyncio.timeout(SLOW_SAVE_S):
+                    await self._await_saved(goal := self._verdicts + self._watch.status.pending)
+                self.is_slow = False
+            except TimeoutError:
+                self.is_slow = not (self.behind or self.owes_conversion)
+                self._watch.changed.fire()
+                await self._await_saved(goal)
+            await self._watch.next_round_or_tick()
+
+    @property
+    def _verdicts(self) -> int:
+        return self._watch.rounds + self._watch.status.late
+
+    async def _await_saved(self, verdicts: int) -> None:
+        while self._can_save and self._watch.status.pending and self._verdicts < verdicts:
+            await self._watch.changed.wait()
+        records = self._watch.rounds + self._watch.status.notes
+        while self._can_save and sum(self._place.settled) < records:
+            await self._advanced.wait()
 
     async def _submit(self, saved: LogPosition) -> None:
         """Returns once the log has findings beyond these, from whichever station."""

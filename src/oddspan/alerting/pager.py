@@ -1,13 +1,15 @@
 """Decides what this station must tell, and when. The webhook and the Alertmanagers only deliver it.
 
 One rule: whatever a station knows of is told, by the leader at once and by any other once it has waited for
-`STALL_S`. So a page may come twice, but no state of the cluster or of a route keeps it from coming at all.
+`STALL_S`. A rise that has waited so long to be saved, judged or delivered goes ahead. So a page may come
+twice, but no state of the cluster or of a route keeps it from coming at all.
 """
 
 import asyncio
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import Final, TypeVar
 
@@ -26,6 +28,7 @@ from oddspan.api.models import Status
 from oddspan.api.watch import StatusWatch
 from oddspan.log.database import StoreError
 from oddspan.runtime.process import together
+from oddspan.runtime.threads import Threads
 
 T = TypeVar("T")
 
@@ -61,7 +64,7 @@ class Pager:
         self._unsaved = unsaved
         self._recent = RecentAlarms(backend, views)
         self._early = EarlyPages(options.folder)
-        self._lock = asyncio.Lock()
+        self._lock, self._writer = asyncio.Lock(), Threads("pages")
         self._unable, self._standstill = Delay(), Delay()
         self._saved: tuple[int | None, int] | None = None
         self._has_webhook = options.webhook is not None
@@ -140,17 +143,22 @@ class Pager:
     async def ahead(self) -> list[Ahead]:
         """The rises that cannot wait to be saved and judged. The log will hear of each, so page them all."""
         async with self._lock:
+            has_log = self.watch.status.log is not None
             if self.indexer.behind and (self.is_alone or self.leads):
                 told_rounds = None if self._has_webhook else self._judged_rounds or 0
                 rises = await self._recent.raised(self.watch.status, told_rounds, self.is_alone)
             else:
                 self._recent.forget()
-                rises = await self._unsaved.raised_so_far() if self.is_alone else []
-            if kept := self._early.keep(filter(None, (each.page for each in rises))):
-                with suppress(TimeoutError):  # A station whose disk hangs must still call for help.
-                    async with asyncio.timeout(DISK_TIMEOUT_S):
-                        await asyncio.to_thread(self._early.write, kept)
+                rises = await self._unsaved.raised_so_far() if self.is_alone or self.leads else []
+            pages = (each.page for each in rises if each.page)
+            if kept := self._early.keep(each._replace(is_numbered=has_log) for each in pages):
+                await self.write(partial(self._early.write, kept))
             return rises
+
+    async def write(self, work: Callable[[], None]) -> None:
+        """To the station's folder. If that hangs, it holds up no page for long, and no other thread."""
+        writing = asyncio.get_running_loop().run_in_executor(self._writer, work)
+        await asyncio.wait([writing], timeout=DISK_TIMEOUT_S)
 
     async def save(self, note: bytes, note_id: str | None = None) -> None:
         try:

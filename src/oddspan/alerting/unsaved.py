@@ -9,7 +9,6 @@ import time
 from bisect import bisect_left
 from collections.abc import Hashable, Sequence
 from contextlib import suppress
-from copy import deepcopy
 from dataclasses import dataclass, replace
 from functools import cached_property
 from typing import Final, NamedTuple
@@ -181,7 +180,7 @@ class _Forecast:
         if self._loan and not self._loan.holds_in(history, revision):
             self._panel, self._loan = self._loan.before, None
         if borrowed:
-            self._loan = _Loan(history, revision, self._loan.before if self._loan else deepcopy(self._panel))
+            self._loan = _Loan(history, revision, self._loan.before if self._loan else _copy(self._panel))
 
 
 class UnsavedAlarms:
@@ -200,7 +199,7 @@ class UnsavedAlarms:
         self._forecast: _Forecast | None = None
 
     async def raised(self) -> list[Ahead]:
-        """In order. Empty while rounds are being saved."""
+        """In order. Empty while rounds are being saved in good time."""
         rises = await self.raised_so_far()
         while self._forecast and not self._forecast.is_whole:
             rises = await self.raised_so_far()
@@ -210,14 +209,15 @@ class UnsavedAlarms:
         """Each call goes further through a long queue. It begins again only once it has been through."""
         async with self._lock:
             status = self._watch.status
-            if status.saving or not (status.pending or self._indexer.owes):
+            if (status.saving and not self._indexer.is_slow) or not (status.pending or self._indexer.owes):
                 self._forecast = None
                 return []
             # Until the work is whole, an error or a cancellation must make the next call begin again.
             forecast, self._forecast = self._forecast, None
             basis = self._watch.rounds, status.notes, self._backend.recounts()
             if forecast is None or (forecast.is_whole and (forecast.is_outdated or basis != self._built_on)):
-                forecast = _Forecast(self._backend, self._views, *await self._indexer.ask(self._state))
+                state = await self._indexer.ask(self._state, settled=False)
+                forecast = _Forecast(self._backend, self._views, *state)
                 self._built_on = basis
             await forecast.take_pending()
             self._forecast = forecast
@@ -227,7 +227,7 @@ class UnsavedAlarms:
         """Saving may have stopped between a round and its findings."""
         events = [event for each in index.progress.unsaved for event in each.finding.events]
         history = self._backend.history()
-        return deepcopy(index.memory.panel), _ahead(events, history, history, self._views)
+        return _copy(index.memory.panel), _ahead(events, history, history, self._views)
 
 
 class RecentAlarms:
@@ -301,6 +301,10 @@ class RecentAlarms:
         if not (entries := self._backend.rounds(first, min(_BATCH, stop - first))):
             raise Unavailable("this station is copying its log again")
         return [Decision.decode(entry.body) for entry in entries]
+
+
+def _copy(panel: Panel) -> Panel:
+    return msgspec.msgpack.decode(msgspec.msgpack.encode(panel), type=Panel)
 
 
 def _ahead(

@@ -4,8 +4,8 @@ A station posts each saved delivery until it is accepted, and saves its progress
 goes on from that note, and may repeat what was accepted just before.
 
 What the pager says cannot wait goes ahead in *unsaved* deliveries, and so do the alarms behind a delivery
-that the receiver keeps refusing. Those are numbered below the first saved one that the station does not know
-to be accepted, so a receiver that ignores old numbers never drops a saved one for their sake.
+that the receiver keeps refusing, or behind a flood. Those are numbered below the first saved one that the
+station does not know to be accepted, so a receiver that ignores old numbers never drops a saved one for them.
 """
 
 import math
@@ -14,6 +14,7 @@ from collections import Counter
 from collections.abc import Awaitable, Callable, Hashable
 from contextlib import aclosing, suppress
 from dataclasses import dataclass
+from functools import partial
 from typing import Final
 
 import msgspec
@@ -182,7 +183,7 @@ class Webhook:
     async def _send_notice(self) -> bool:
         if notice := await self._notices.due():
             await self._post_unsaved([notice])
-            self._notices.accepted(notice)
+            await self._notices.accepted(notice)
         return notice is not None
 
     async def _send_saved(self) -> bool:
@@ -225,7 +226,8 @@ class Webhook:
         """A new alarm is tried at once, whatever was refused before."""
         self._untold, ahead = {}, await self._pager.ahead()
         with suppress(Unavailable, StoreError):
-            held_up = await self._pager.ask_of_saved(self._log.rises) if self._refusals.stall else {}
+            rises = partial(self._log.rises, is_refused=(is_refused := bool(self._refusals.stall)))
+            held_up = await self._pager.ask_of_saved(rises) if is_refused or self._log.flood.stall else {}
             ahead = await self._held_up.due(held_up, self._told) + ahead
         if not (ahead or self._pager.is_troubled or self._refusals.is_waiting):
             self._told.clear()

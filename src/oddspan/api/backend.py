@@ -116,8 +116,8 @@ class Backend(Protocol):
         None stands for one that cannot be read.
         """
 
-    def was_replaced(self) -> bool:
-        """Whether it began on an empty or an old disk, though it has started before. For any thread."""
+    def has_run_before(self) -> bool:
+        """Whether the log knows of an earlier start of this station. For any thread."""
 
     async def submit(self, note: bytes, bar: str | None = None) -> None:
         """Appends a note, and returns once it is saved. The caller cancels this when it has waited enough.

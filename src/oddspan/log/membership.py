@@ -29,8 +29,6 @@ class Membership:
         """The peers that are not believed, and why."""
         self.forked: set[tuple[int, int]] = set()
         """Each peer that has saved other rounds, with the start in which it showed that."""
-        self.was_outbid = False
-        """The station has had a start that this disk does not know of, as when it is an old copy."""
         self._replica, self._names, self._started_s = replica, names, now_s
         self._name = names[replica.index]
         self._logs: dict[int, Identity | None] = {}
@@ -60,7 +58,6 @@ class Membership:
         replica, name, disks = self._replica, self._name, self.disks.merged(theirs)
         if replica.state.lost:
             disks = structs.replace(disks.adopted_by(name), renewed=replica.start)
-        self.was_outbid |= disks.outbids(name, disks)
         unclaimed = disks.outbids(name, disks) or disks.claim.start != replica.start
         if unclaimed and not disks.outdates(name, disks):
             if replica.role is not Role.RECOVERING:

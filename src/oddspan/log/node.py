@@ -166,14 +166,24 @@ class ReplicaNode:
         """
         return self._polls.ask()
 
-    def pending(self, first: int, limit: int) -> list[Decision]:
+    def copy_of_queue(self) -> Queue:
+        """For any thread, while a step waits for the disk."""
+        return self._queue.copy()
+
+    def unqueued(self) -> Sequence[Decision | Draft]:
+        """The verdicts that await the next step: a mesh's, or else a feed's. For any thread."""
+        return [each for each in self._rounds.copy() if isinstance(each, Decision)] or self.receipts.untaken
+
+    def pending(self, first: int, limit: int, queue: Queue | None = None) -> list[Decision]:
         """The first `limit` pending rounds from the forecast number `first` on. For any thread."""
-        queue = self._queue
+        queue = queue or self._queue
         return foreseen(queue.end, queue.forecast, first, limit, self._calendar, partial(self._whole, queue))
 
-    def pending_late(self, first: int, limit: int) -> list[tuple[int, Decision | None]]:
+    def pending_late(
+        self, first: int, limit: int, queue: Queue | None = None
+    ) -> list[tuple[int, Decision | None]]:
         """A page of the queue's late verdicts, each after so many rounds. For any thread."""
-        queue = self._queue
+        queue = queue or self._queue
         page = queue.late[first : first + limit]
         found = {each.digest: Decision.decode(each.body) for each in self._whole(queue, [d for _, d in page])}
         return [(rounds, found.get(draft.digest)) for rounds, draft in page]
@@ -571,7 +581,6 @@ class ReplicaNode:
             names=queue.names,
             recounts=queue.recounts,
             lost=state.lost,
-            renewed=disks.renewed == self._replica.start or self._members.was_outbid,
             last_loss=disks.last_loss,
             earlier_losses=disks.earlier_losses,
         )

@@ -6,6 +6,7 @@ HELD_BYTES a verdict is *abridged* there to the head that numbering needs, once 
 """
 
 from collections.abc import Callable, Iterable, Sequence
+from copy import copy
 from dataclasses import replace
 from itertools import islice
 from typing import Final, NamedTuple
@@ -62,6 +63,17 @@ class Queue:
         """Of the rounds with which the log may end before this station's next verdict."""
         newest = [draft.name for draft in islice(reversed(self.drafts.values()), 1) if not draft.late]
         return merged(newest, (end.name for end in (self.frontier, self.end) if end.rounds))
+
+    def copy(self) -> "Queue":
+        """One that is never stored. For any thread, while its own thread does not change it."""
+        other = copy(self)
+        other.drafts, other.abridged, other._bodies = (
+            dict(self.drafts),
+            set(self.abridged),
+            dict(self._bodies),
+        )
+        other.forecast, other.late, other._unstored = list(self.forecast), list(self.late), []
+        return other
 
     def add(self, draft: Draft) -> None:
         if draft.digest in self.drafts:

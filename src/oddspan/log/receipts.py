@@ -25,6 +25,11 @@ class Receipts:
         self._offered.append((structs.replace(draft_of(decision), final=True, last_loss=last_loss), saved))
         return saved
 
+    @property
+    def untaken(self) -> list[Draft]:
+        """For any thread."""
+        return [draft for draft, _ in self._offered.copy()]
+
     def take(self, add: Callable[[Draft], None], last_loss: int | None) -> None:
         """`last_loss` is None while this station is on a backup or an empty disk."""
         for _ in range(len(self._offered)):

@@ -46,8 +46,6 @@ class ReplicaStatus(Struct, frozen=True):
     """It is on a backup or an empty disk, and has heard of no station that is not."""
     lost: bool = False
     """It is on a backup or an empty disk, and has not caught up."""
-    renewed: bool = False
-    """It has been so since it started, or has learnt that its disk is an old copy."""
     earlier_losses: tuple[int, ...] = ()
     last_loss: int = 0
     """As in `Disks`."""

@@ -4,7 +4,7 @@ import asyncio
 import hashlib
 import time
 from collections.abc import Callable, Sequence
-from datetime import datetime
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Final
 
@@ -28,11 +28,9 @@ from oddspan.site.model import Site
 from oddspan.station.desk_thread import DeskThread
 from oddspan.station.lender import Lender
 from oddspan.station.peer_clocks import PeerClocks
-from oddspan.station.replica_thread import ReplicaThread
+from oddspan.station.replica_thread import HUNG_S, ReplicaThread
 from oddspan.telemetry.health import HostHealth
 
-HUNG_S: Final = 15.0
-"""A thread whose step takes longer has stalled. The others have long given such a station up."""
 MOST_TROUBLES: Final = 3
 
 
@@ -62,7 +60,8 @@ def note_start(pair: ReplicaThread, name: str, has_webhook: bool) -> None:
     """
     clock_us = time.time_ns() // 1000 if has_webhook else None
     note = msgspec.msgpack.encode(Started(name, clock_us, by_majority=True))
-    pair.replica_node.submit(f"{OPENING}{name}-{clock_us}", note)
+    pair.opening = f"{OPENING}{name}-{clock_us}"
+    pair.replica_node.submit(pair.opening, note)
 
 
 def note_downloads(pair: ReplicaThread, site: Site) -> None:
@@ -132,7 +131,7 @@ class StationBackend:
             serving=status.serving,
             log=status.identity.log if status.identity else None,
             term=status.term,
-            pending=status.pending,
+            pending=self._pending_count,
             notes=status.notes,
             late=status.late,
             awaiting=status.awaiting,
@@ -164,9 +163,11 @@ class StationBackend:
         return "judging one round is taking longer than a round" if late else None
 
     def start_time(self) -> datetime:
-        if (identity := self._replica_node.status.identity) is None:
+        if identity := self._replica_node.status.identity:
+            return identity.start_time
+        if not (queue := self._desk.unqueued.queue):
             raise Unavailable("this station holds no log")
-        return identity.start_time
+        return datetime.now(UTC) - timedelta(seconds=queue.frontier.rounds * self.site.round_seconds)
 
     def rounds(self, first: int, limit: int) -> Sequence[RoundRecord]:
         return self._replica_node.reader.rounds(first, limit)
@@ -192,24 +193,32 @@ class StationBackend:
         return self._desk.desk.config.borrowed.get(seal)
 
     def recounts(self) -> int:
-        return self._replica_node.status.recounts
+        queue = self._desk.unqueued.queue
+        return queue.recounts if queue else self._replica_node.status.recounts
+
+    @property
+    def _pending_count(self) -> int:
+        queue = self._desk.unqueued.queue
+        return len(queue.drafts) if queue else self._replica_node.status.pending
 
     def first_unsaved(self) -> int:
         return 0 if self._pair.caught_up else self._desk.desk.first_new
 
     async def pending(self, limit: int, first: int = 0) -> Sequence[Decision]:
-        status = self._replica_node.status
-        if not status.pending:
+        if not self._pending_count:
             return []
-        return await asyncio.to_thread(self._replica_node.pending, max(first, status.rounds), limit)
+        first = max(first, self._replica_node.status.rounds)
+        return await asyncio.to_thread(self._replica_node.pending, first, limit, self._desk.unqueued.queue)
 
     async def pending_late(self, limit: int, first: int) -> Sequence[LateVerdict | None]:
-        late = await asyncio.to_thread(self._replica_node.pending_late, first, limit)
+        late = await asyncio.to_thread(
+            self._replica_node.pending_late, first, limit, self._desk.unqueued.queue
+        )
         return [LateVerdict(rounds, verdict) if verdict else None for rounds, verdict in late]
 
-    def was_replaced(self) -> bool:
-        status = self._replica_node.status
-        return status.renewed and len(self.notes_named(f"{OPENING}{status.name}-")) > 1
+    def has_run_before(self) -> bool:
+        name, has_own = self._replica_node.status.name, bool(self.note(self._pair.opening))
+        return len(self.notes_named(f"{OPENING}{name}-")) > has_own
 
     async def submit(self, note: bytes, bar: str | None = None) -> None:
         await self.submit_as(hashlib.sha256(note).hexdigest(), note, bar)

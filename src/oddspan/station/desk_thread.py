@@ -9,9 +9,12 @@ from time import time as wall_s
 from typing import Final
 
 import msgspec
+from msgspec import structs
 
 from oddspan.errors import DecodeError
 from oddspan.log.calendar import Sighting, Sightings
+from oddspan.log.decision import Decision
+from oddspan.log.election import Lease
 from oddspan.log.status import ReplicaStatus
 from oddspan.net.config import Cluster, peer_index
 from oddspan.net.transport import Endpoint, Handler, is_crowded
@@ -23,9 +26,10 @@ from oddspan.site.model import Site
 from oddspan.station.dating import AGREEMENT_MS
 from oddspan.station.desk import Desk
 from oddspan.station.peers import Era
-from oddspan.station.replica_thread import ReplicaThread
+from oddspan.station.replica_thread import HUNG_S, ReplicaThread
 from oddspan.station.revisions import SCRIPT_LEAD_ROUNDS
 from oddspan.station.setup import settings_for
+from oddspan.station.unqueued import UnqueuedVerdicts
 from oddspan.station.worker import Worker
 
 TICK_S: Final = 0.25
@@ -40,6 +44,7 @@ class DeskThread(Worker):
         self._batched = is_crowded(cluster)
         super().__init__("desk", TICK_S)
         self.desk = Desk(cluster, site, pair.replica_node.status.name)
+        self.unqueued = UnqueuedVerdicts()
         self._connected: set[str] = set()
         self.handler = Handler(self.desk.report_type, self._receive, self._connected.add, self._down)
         self._pair, self._cluster = pair, cluster
@@ -115,10 +120,31 @@ class DeskThread(Worker):
         self.desk.era = self.desk.era._replace(saving=bool(status.pair) and current)
         if duty and self._pair.busy_s > LEASE_S:
             duty = duty._replace(term=LAST_RESORT)
+        elif self._is_last_resort(status):
+            duty = Lease(LAST_RESORT, status.rounds + status.pending)
         if (term := duty.term if duty else None) != self.desk.clock.term:
             self.desk.lead(term, duty.next_round if duty else 0)
         if duty:
             self.desk.follow_log(status.rounds, duty.next_round, status.absent)
+
+    def _is_last_resort(self, status: ReplicaStatus) -> bool:
+        """No other station is heard, and its own replica cannot tell it to conduct."""
+        is_unable = self._pair.busy_s > HUNG_S or status.stalled or status.identity is None
+        return is_unable and not status.duty and self._pair.alone_s > HUNG_S
+
+    def _judge_without_log(self, status: ReplicaStatus) -> bool:
+        """Returns whether it does. The site folder stands in for revision 0 of the first gateway's log."""
+        history = self._pair.revisions.known
+        if status.identity or self._cluster.lockstep or not self._is_last_resort(status):
+            return False
+        for _ in range(len(self._reports)):
+            _, report, *_ = arrival = self._reports.popleft()
+            if report is None or (report.log and (report.revision or history.has(0, report.digest))):
+                self._reports.append(arrival)
+                if report and not self.desk.era.log:
+                    self._pair.judges_without_log = True
+                    self.desk.era = Era(report.log, age_s=math.inf, outdated=True, lost=True)
+        return bool(self.desk.era.log)
 
     def _follow_revisions(self) -> bool:
         """Returns whether the log has said what the site is. A run waits for all of its revisions."""
@@ -139,13 +165,15 @@ class DeskThread(Worker):
         if math.inf > now_s - self._stepped_s > AGREEMENT_MS / 1000:
             self._resumed_s = now_s
         self._stepped_s = now_s
-        if not self._follow_revisions():
+        replica_node = self._pair.replica_node
+        faults = []
+        if not ((has_log := self._follow_revisions()) or self._judge_without_log(replica_node.status)):
             if not self._cluster.lockstep:  # There, no report is ever repeated.
                 self._reports.clear()
             return None
-        desk, replica_node = self.desk, self._pair.replica_node
-        status, faults = replica_node.status, []
-        desk.placer.follow(replica_node.reader, status)
+        desk, status = self.desk, replica_node.status
+        if has_log:
+            desk.placer.follow(replica_node.reader, status)
         self._follow_log(status)
         for _ in range(len(self._reports)):
             peer, report, arrived_s, arrived_wall_s = self._reports.popleft()
@@ -157,10 +185,22 @@ class DeskThread(Worker):
             except DecodeError as error:
                 faults.append((peer, f"sent a bad message: {error}"))
         desk.intake.clock_error_s = self._pair.revisions.clock_error_s() if desk.intake.fed else 0
-        desk.intake.answer(replica_node.reader, status)
+        if has_log:
+            desk.intake.answer(replica_node.reader, status)
         desk.peers.connected = len(self._connected)
         decisions, make_replies = desk.judge(steady_s())
         replica_node.set_gateways(desk.gateways_up, desk.clock.unplayed)
+        if has_log:
+            self._hand_on(decisions, status, now_s)
+        else:
+            desk.intake.tend(self.unqueued.keep)
+            for decision in decisions:
+                self.unqueued.keep(structs.replace(decision, time_ms=round(1000 * wall_s())))
+        replies = make_replies()
+        return partial(self._answer, replies, faults) if replies or faults else None
+
+    def _hand_on(self, decisions: list[Decision], status: ReplicaStatus, now_s: float) -> None:
+        desk, replica_node = self.desk, self._pair.replica_node
         if desk.placer.tend(replica_node.submit, status.term, now_s):
             self._pair.wake()
         if desk.intake.tend(replica_node.receipts.offer):
@@ -171,8 +211,7 @@ class DeskThread(Worker):
         for decision in decisions:
             replica_node.decide(decision)
             self._pair.wake()
-        replies = make_replies()
-        return partial(self._answer, replies, faults) if replies or faults else None
+        self.unqueued.follow(replica_node, self._pair.busy_s > LEASE_S or self._is_last_resort(status))
 
     def _answer(
         self, replies: list[tuple[int, StationToGateway]], faults: list[tuple[int, str]], endpoint: Endpoint

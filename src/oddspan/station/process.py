@@ -65,7 +65,7 @@ async def _live(cluster: Cluster, name: str, folder: Path, listen: Address | Non
             try:
                 return await started(_serve(cluster, name, folder, listen, site))
             except LogExchanged as exchange:
-                log.warning("%s no longer holds all that this station has served; starting afresh", folder)
+                log.warning("%s holds other rounds than this station has gone by; starting afresh", folder)
                 for cache in CACHES if exchange.same_digests else ():
                     (folder / cache).unlink(missing_ok=True)
         gc.unfreeze()

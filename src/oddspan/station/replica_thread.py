@@ -5,6 +5,7 @@ import time
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
+from typing import Final
 
 from oddspan.api.times import readings_ms
 from oddspan.log.election import BEAT_S
@@ -20,6 +21,9 @@ from oddspan.station.revisions import Revisions
 from oddspan.station.worker import Worker
 
 log = logging.getLogger(__name__)
+
+HUNG_S: Final = 15.0
+"""A thread whose step takes longer has stalled. The others have long given such a station up."""
 
 
 class LogExchanged(Exception):
@@ -50,8 +54,18 @@ class ReplicaThread(Worker):
         """Called on the event loop after the replica node's status has changed."""
         self.caught_up = False
         """Since its start. Until then its disk may be an old one."""
+        self.opening = ""
+        """The id of the note of this start."""
+        self.judges_without_log = False
+        """The desk has begun to. All that was worked out so is void once there is a log."""
+        self._heard_s = time.monotonic()
         self._logged = ""
         self._beats: dict[str, Heartbeat | None] = {}
+
+    @property
+    def alone_s(self) -> float:
+        """For how long it has heard no station that has a log. For any thread, and even if its own hangs."""
+        return time.monotonic() - self._heard_s
 
     def _readings_ms(self, number: int, revision: int) -> int | None:
         """Revisions before the one that `up` saved at its start may be those of another download."""
@@ -61,6 +75,8 @@ class ReplicaThread(Worker):
     def _receive(self, peer: str, message: Message) -> None:
         """A beat that says nothing new waits for the next tick."""
         self.replica_node.receive(peer, message)
+        if isinstance(message, Heartbeat) and message.identity:
+            self._heard_s = time.monotonic()
         before, self._beats[peer] = self._beats.get(peer), message if isinstance(message, Heartbeat) else None
         if message != before:
             self.wake()
@@ -69,7 +85,8 @@ class ReplicaThread(Worker):
         before, store = self.replica_node.status, self._store
         sends, status = self.replica_node.step(time.monotonic(), self._send_early)
         rewritten = store.rewritten and status.serving and not status.damage
-        if rewritten or (store.exchanged and status.identity and not status.stalled):
+        is_other = store.exchanged or self.judges_without_log
+        if rewritten or (is_other and status.identity and not status.stalled):
             raise LogExchanged(store.rewritten)
         self.caught_up |= status.serving
         changed = status != before

@@ -50,7 +50,7 @@ class Revisions:
     def history(self) -> History:
         """With the revision of every round that this station has saved or holds. Raises StoreError."""
         with self._lock:
-            if (notes := self._node.status.notes) != self._notes:
+            if (notes := self._node.status.notes) > self._notes:
                 for revision in read_revisions(self._node.reader, self.saved):
                     known = self.known
                     self.known = known.then(revision) if self.saved else History.begin(known.local, revision)

@@ -35,7 +35,7 @@ from oddspan.web.guard import Guard, origins
 from oddspan.web.mistakes import in_words
 from oddspan.web.parameters import require_known_parameters
 from oddspan.web.service import WebService, answer, mark_if_stale, unavailable
-from oddspan.web.stopping import Stopping
+from oddspan.web.stopping import Leaving, Stopping
 
 STATIC = Path(__file__).with_name("static")
 
@@ -106,8 +106,9 @@ def create_app(backend: Backend, options: WebOptions, alerting: Alerting) -> Fas
 
     stations = origins(options.stations.values())
     app.add_middleware(Allowance, routes=[route for part in parts for route in part.router.routes])
-    app.add_middleware(Stopping)
+    app.add_middleware(Leaving)
     app.add_middleware(Guard, stations=stations, station=service)
+    app.add_middleware(Stopping)  # The guard waits too: for a body, or to catch up on a new token.
     app.add_middleware(
         CORSMiddleware,
         allow_origins=stations,

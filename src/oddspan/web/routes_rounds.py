@@ -56,7 +56,9 @@ async def status(station: Station) -> Response:
     )
     if status.serving and not station.alerting.indexer.has_started:
         # Whoever restarts the stations in turn waits for this, and must not take the last alarms away.
-        status = replace(status, serving=False, indexing=True, reason="working out its alarms")
+        status = replace(
+            status, serving=False, indexing=True, reason=status.reason or "working out its alarms"
+        )
     return answer(status)
 
 

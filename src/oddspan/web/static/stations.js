@@ -43,6 +43,11 @@ async function open(url, signal, post) {
   throw new Refusal(response.status, problem.detail);
 }
 
+/** A station that only awaits its alarms can show its rounds already. */
+function forRounds(status) {
+  return { ...status, serving: true, reason: status.saving ? (status.stalls.rounds ?? null) : status.reason };
+}
+
 function fitness({ status, behind }) {
   if (!status) return 0;
   if (!status.serving) return 1;
@@ -117,7 +122,7 @@ export class Stations {
     try {
       const signal = AbortSignal.timeout(STATUS_PATIENCE_MS);
       station.status = await (await open(`${station.url}/api/status`, signal)).json();
-      station.status.serving ||= station.status.indexing; // Its rounds can be shown already.
+      if (station.status.indexing) station.status = forRounds(station.status);
       station.name ??= station.status.name;
       station.locked = false;
     } catch (error) {

@@ -1,4 +1,4 @@
-# Open: a lone station whose disk hangs pages no damage
+# A lone station whose disk hangs pages no damage
 
 **Found by** a model testing under load.
 
@@ -12,6 +12,6 @@
 - A store that was opened only for reading would wait for itself in `close`.
 - It does not help if reads hang or fail too.
 
-**Left to try.** The same with the first two mended. It changes every write of the log, so it needs all the fault tests.
+**The idea then.** The same with the first two mended. It changes every write of the log, so it needs all the fault tests.
 
-**Test.** `test_a_lone_station_has_its_verdicts_ready_for_paging_though_its_disk_hangs` is expected to fail.
+**Fixed** as [paging ahead](../paging-ahead.md) says.

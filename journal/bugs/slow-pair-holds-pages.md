@@ -1,4 +1,4 @@
-# Open: a pair with a very slow disk holds up pages and actions
+# A pair with a very slow disk holds up pages and actions
 
 **Found by** a model testing the alarms.
 
@@ -12,6 +12,8 @@ An Alertmanager's turn still waits for them, as it must not fire what has just b
 
 **Attempt that failed.** The webhook went on posting although its note of progress had timed out. The finder's case still failed, with waits of 75 s at the Alertmanager, so this was not kept.
 
-**Left to try.** Send rises ahead once their findings have waited for long, as a lone station does.
+**The idea then.** Send rises ahead once their findings have waited for long, as a lone station does.
 
-**Tests.** `test_a_saved_alarm_is_delivered_while_a_later_one_is_still_being_saved`. `test_an_alarm_goes_ahead_while_the_pair_is_too_slow_to_save_its_event` is expected to fail.
+**Tests.** `test_a_saved_alarm_is_delivered_while_a_later_one_is_still_being_saved`.
+
+**Fixed** as [paging ahead](../paging-ahead.md) says.

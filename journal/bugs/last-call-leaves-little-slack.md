@@ -1,4 +1,4 @@
-# Open: a round that lasts until the last call can be served after its deadline
+# A round that lasts until the last call can be served after its deadline
 
 **Found by** [the promise check on 0.4](../promise-check-0.4.md), which saw a round served after 30.1 s on an overloaded machine.
 
@@ -20,7 +20,8 @@ Three real stations whose syncs each took 0.25 s had a gateway that was always m
 | The meshes' deadline and the last call both at 96% | `test_a_schedule_arrives_though_every_pass_runs_far_into_the_downlink` gets no new schedule. In rounds of 10 s, `packed` covers 755 of 1,200 sensors in a round that should have all. Under half of the mesh's tests were run |
 | The meshes' deadline at 96.6%, which leaves just over a second | The same test has `incomplete` rounds |
 
-**Left to try.** The deadline also decides which passes fit and how the trunk is planned. The timetable would have to find the time elsewhere, and the cost in coverage and battery life must be measured.
+**The idea then.** The deadline also decides which passes fit and how the trunk is planned. The timetable would have to find the time elsewhere, and the cost in coverage and battery life must be measured.
 
 **Tests.** `test_a_station_that_is_slow_to_save_ends_its_rounds_with_a_second_to_spare` passes.
-`test_a_round_in_doubt_leaves_a_busy_station_over_a_second_to_serve_it` is expected to fail.
+
+**Now a stated limit:** see [the two truths](../paging-ahead.md).

@@ -1,4 +1,4 @@
-# Open: a paused station fires acknowledged alarms again
+# A paused station fires acknowledged alarms again
 
 **Found by** a model testing the alarms.
 
@@ -10,4 +10,4 @@
 
 **Still open.** A pause can come between that check and its post, and Alertmanager has no conditional post. One post's alerts then fire again.
 
-**Test.** `test_a_station_that_is_paused_before_a_post_fires_no_alarm_that_was_acknowledged_since` is expected to fail.
+**Now a stated limit:** see [the two truths](../paging-ahead.md).

@@ -1,4 +1,4 @@
-# Open: a station of 0.4.0 names another sensor as a limit event's furthest
+# A station of 0.4.0 names another sensor as a limit event's furthest
 
 **Found by** a model testing the upgrade.
 
@@ -6,6 +6,6 @@
 
 **Cause.** 0.4.0 serves as `furthest` what is now `newest`. The furthest sensor is in a field that it does not read.
 
-**Left to try.** Swap the two stored fields. That would change what the events that have been saved since 0.4.0 say, so no attempt was made.
+**The idea then.** Swap the two stored fields. That would change what the events that have been saved since 0.4.0 say, so no attempt was made.
 
-**Test.** `test_a_limit_event_names_the_same_furthest_sensor_to_the_last_release` is expected to fail.
+**Ended** when a running 0.4.0 could no longer join a cluster.

@@ -1,4 +1,4 @@
-# Open: a restore pages a stuck gauge that was mended
+# A restore pages a stuck gauge that was mended
 
 **Found by** a model testing the alarms.
 
@@ -9,4 +9,4 @@
 **Why it stays.** Until its next report, a mended gauge gives the same rounds as one that is still stuck. Waiting for that report would delay a true page by up to 120 rounds, and for longer on a mesh. `test_a_restored_stuck_gauge_pages_before_its_next_report` rules that out.
 A feed could report its gauges in the first round that it judges again. But the gauge was stuck at that round's time, so the alarm would either rise as now, or clear with too early a date. This was not built.
 
-**Test.** `test_a_restored_stuck_gauge_whose_next_report_shows_it_mended_does_not_rise` is expected to fail.
+**Fixed** as [paging ahead](../paging-ahead.md) says.

@@ -1,0 +1,37 @@
+"""Verdicts that cannot reach the replica's queue, kept in memory so that their damage pages all the same.
+
+While the replica waits for its disk, they lie in its inbox, and are queued once the disk answers. A station
+without a log cannot tell whose they are, so they are never saved: the log hears only of their pages.
+"""
+
+from concurrent.futures import Future
+
+from oddspan.log.decision import Decision
+from oddspan.log.draft import Draft, draft_of
+from oddspan.log.node import ReplicaNode
+from oddspan.log.order import End
+from oddspan.log.queue import Queue
+from oddspan.port.names import RoundName
+
+
+class UnqueuedVerdicts:
+    def __init__(self) -> None:
+        self.queue: Queue | None = None
+        """It stands for the replica's, unless it is None. Any thread may read it."""
+        self._taken = 0
+
+    def follow(self, node: ReplicaNode, is_hung: bool) -> None:
+        if not is_hung:
+            self.queue, self._taken = None, 0
+            return
+        self.queue, waiting = self.queue or node.copy_of_queue(), node.unqueued()
+        for each in waiting[self._taken :]:
+            self.queue.add(each if isinstance(each, Draft) else draft_of(each))
+        self._taken = len(waiting)
+
+    def keep(self, decision: Decision, last_loss: int | None = None) -> Future[bool]:
+        """Without a log. As `Receipts.offer`, but no receipt ever comes. Its tick stands for its number."""
+        before = End(decision.tick, RoundName(decision.clock, decision.tick - 1))
+        self.queue = self.queue or Queue((), before)
+        self.queue.add(draft_of(decision))
+        return Future()
