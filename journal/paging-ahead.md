@@ -44,6 +44,11 @@ Three real stations, a feed with rounds of 1 s, and a webhook. A member failed j
 
 A hang takes 15 s to count as one, and the station then waits 15 s for a pair.
 
+With one station dead, another's syncs at 4 s, rounds of 2 s and a failure every 6 s, the eight pages took 19, 13, 7, 9, 46, 40, 34 and 52 s in 0.4.1.
+They now took 19, 13, 7, 9, 14, 8, 6 and 6 s. The first four are alike because the pair broke for a while as the disk turned slow.
+
+`test_each_failure_pages_while_its_fault_lasts_and_is_saved_once` draws such faults in turn, with the webhook and with a real Alertmanager.
+
 ## One id for `not_saving`
 
 Each outage had its own number, which took notes in the log, files in the folder, and a guess at whether the folder was old. A restore or a snapshot still left a call open.

@@ -3,6 +3,7 @@
 import asyncio
 import dataclasses
 import json
+import random
 import re
 import shutil
 import threading
@@ -527,6 +528,37 @@ def test_an_alarm_goes_ahead_while_the_pair_is_too_slow_to_save_its_event(tmp_pa
         cluster.pending, recovered = [], [True]
         eventually(lambda: pager.saved() == pager.open() == {ALARM, "outlier-6-5"})
         assert [each["alarm"] for each in answered(f"{cluster.urls[0]}/api/events")] == [ALARM, "outlier-6-5"]
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_each_failure_pages_while_its_fault_lasts_and_is_saved_once(tmp_path, pager, monkeypatch, seed):
+    """Sensor n fails in round 3 n, and so rises in round 3 n + 2."""
+
+    async def await_pair(backend):
+        while fault == "slow events" or not backend.status().saving:
+            await asyncio.sleep(0.01)
+
+    rng, fault, alarms = random.Random(seed), None, []
+    monkeypatch.setattr(FakeBackend, "await_pair", await_pair)
+    monkeypatch.setattr(indexer, "SLOW_SAVE_S", 0.3)
+    monkeypatch.setattr(paging, "SAVE_TIMEOUT_S", 0.3)
+    with served(small_site(tmp_path), tmp_path, stations=2, **pager.options()) as cluster:
+        for sensor in range(8):
+            fault = rng.choice([None, "slow events", "slow rounds", "no pair"])
+            cluster.leader, cluster.saving = rng.choice("ab"), fault != "no pair"
+            rounds = [decide(cluster.site, 3 * sensor + n, range(sensor + 1)) for n in range(3)]
+            cluster.pending = cluster.pending + rounds
+            if fault in (None, "slow events"):
+                save_pending(cluster)
+            alarms.append(f"outlier-{sensor}-{3 * sensor + 2}")
+            eventually(lambda: pager.paged() == {*alarms})
+        fault = None
+        save_pending(cluster)
+        eventually(
+            lambda: cluster.save(outliers=range(8)) or (pager.saved() == {*alarms} and not pager.calling())
+        )
+        events = answered(f"{cluster.urls[0]}/api/events")
+    assert [(each["change"], each["alarm"]) for each in events] == [("raised", each) for each in alarms]
 
 
 def test_a_station_that_is_paused_between_two_posts_fires_only_what_is_still_unacknowledged(

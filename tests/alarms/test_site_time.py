@@ -21,6 +21,7 @@ from oddspan.log.decision import LACKS_RECORDS, members, ranges
 from oddspan.site.load import load_site
 
 DAY = 86_400
+WORSE = {4: (12026, 9632)}
 
 
 @pytest.fixture
@@ -178,7 +179,7 @@ def lag_shown(live):
 
 def test_a_shelf_ends_by_the_stations_clock_though_no_round_comes(live):
     post(url := live.urls[1], "shelve", seconds=600).raise_for_status()
-    play(live, 90, 3, outliers={4: (12026, 9632)})
+    play(live, 90, 3, outliers=WORSE)
     live.at(659)
     assert states(url) == {ALARM: "shelved"} and not live.notes_of(ClockNote)
     live.at(661)
@@ -277,3 +278,15 @@ def delayed(rng, taken_ms):
                 saved_ms[number] += 300_000
                 waited.add(number)
     return saved_ms, waited
+
+
+def test_a_lone_station_s_shelf_runs_out_on_time_though_the_records_clock_is_slow(live):
+    live.at(now_s := lag_shown(live))
+    post(live.urls[0], "shelve", seconds=300).raise_for_status()
+    live.saving = False
+    live.pending = rounds(live, now_s - 3600, 11, unreached=[])
+    live.pending[5:] = [
+        replace(each, channels=decide(live.site, 0, WORSE).channels) for each in live.pending[5:]
+    ]
+    pending = answered(f"{live.urls[0]}/api/pending/alarms")
+    assert [each["shelved"] for each in pending] == [True, False]

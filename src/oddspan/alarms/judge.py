@@ -264,8 +264,8 @@ class AlarmJudge:
             time_ms = act.stamp.now_ms and max(act.stamp.now_ms, round_ms)
             if isinstance(act, Act) and act.lasts_ms:
                 until_ms = (time_ms or round_ms) + act.lasts_ms
-                rounds = math.ceil((until_ms - round_ms) / schedule.step(self._site))
-                shelf = Shelf(note, round + rounds, until_ms)
+                rounds = math.ceil((until_ms - round_ms - schedule.lag_ms) / schedule.step(self._site))
+                shelf = Shelf(note, round + max(rounds, 1), until_ms)
         change = act.change if isinstance(act, Act) else _WORKS_CHANGES.get(type(act))
         return StoredAction(round, time_ms, act.operator, act.comment, change, shelf)
 
