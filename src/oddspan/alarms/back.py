@@ -20,14 +20,14 @@ LEAP_ROUNDS: Final = 32
 """A move within so many rounds is too fast for heat."""
 
 
-class Return(NamedTuple):
+class BackAnswer(NamedTuple):
     back: Back
     reason: str
 
 
-_NOT_BACK: Final = Return("not back", "its value has not come back")
-_REBASED: Final = Return("unknown", "its baseline or unit has changed, which can hide damage")
-DISPROVED: Final = Return("back", "a fuller verdict has shown that it was no outlier")
+_NOT_BACK: Final = BackAnswer("not back", "its value has not come back")
+_REBASED: Final = BackAnswer("unknown", "its baseline or unit has changed, which can hide damage")
+DISPROVED: Final = BackAnswer("back", "a fuller verdict has shown that it was no outlier")
 
 
 def _move(since: Sample, to: Sample) -> float | None:
@@ -48,11 +48,11 @@ def before_of(raised: Sample, earlier: Sequence[Sample], far_round: int) -> Samp
     return oldest if oldest.round <= far_round and all(move < threshold for _, move in moves) else None
 
 
-def of_outlier(values: AlarmValues, is_fresh: bool) -> Return:
+def of_outlier(values: AlarmValues, is_fresh: bool) -> BackAnswer:
     """The latest value `is_fresh` if it is newer than the last listing."""
     before, raised, latest = values.before, values.raised, values.latest
     if before is None:
-        return Return("unknown", "no value shows where it lay before")
+        return BackAnswer("unknown", "no value shows where it lay before")
     threshold, rise = raised.settings.threshold or 0, _move(before, raised)
     if rise is None or latest.settings.unit != before.settings.unit:
         return _REBASED
@@ -64,13 +64,13 @@ def of_outlier(values: AlarmValues, is_fresh: bool) -> Return:
     if not is_back(_move(before, latest)):
         return _REBASED if is_back(latest.value - before.value) else _NOT_BACK
     if not is_fresh:
-        return Return("unknown", "no value has been saved since it was last listed")
-    return Return("back", "it is back at its value from before" if had_moved else "it has not moved")
+        return BackAnswer("unknown", "no value has been saved since it was last listed")
+    return BackAnswer("back", "it is back at its value from before" if had_moved else "it has not moved")
 
 
-def of_limit(values: AlarmValues | None, sensors: int, revised: str | None) -> Return:
+def of_limit(values: AlarmValues | None, sensors: int, revised: str | None) -> BackAnswer:
     """`revised` says what a revision has changed for its `sensors`. The `values` are those of one of them."""
-    within = Return("back", "all are within the limits that they passed")
+    within = BackAnswer("back", "all are within the limits that they passed")
     if revised is None:
         return within
     if values and values.latest.settings.unit == values.raised.settings.unit:
@@ -81,7 +81,7 @@ def of_limit(values: AlarmValues | None, sensors: int, revised: str | None) -> R
                 return within
         elif not _is_within(latest.value, raised.settings):
             return _NOT_BACK
-    return Return("unknown", f"{revised}, which can hide damage")
+    return BackAnswer("unknown", f"{revised}, which can hide damage")
 
 
 def _is_within(value: float, settings: ChannelInfo) -> bool:
