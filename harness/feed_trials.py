@@ -21,6 +21,7 @@ from datetime import UTC, datetime
 
 from harness.feeds import Bench, append
 from harness.made_loggers import ZONE, FileLogger, TopicLogger
+from oddspan.log.decision import PEAKS
 from oddspan.log.values import values_of
 from oddspan.site.load import load_site
 
@@ -309,6 +310,8 @@ class Trial:
                 assert zero in meant, f"{name}'s {raw} is under a zero that was not meant for its time"
                 assert zeros_used.setdefault((name, raw), zero) == zero
                 found.add((name, raw))
+            if verdict.reason == PEAKS:  # A record that its round has not taken is also compared, later.
+                continue
             blank = (sites[-1].names[n] for each in verdict.no_reading for n in range(*each))
             found |= {(name, ("no reading", verdict.time_ms)) for name in blank}
             assert not verdict.covered or found - judged, f"a verdict only repeats {sorted(found, key=str)}"

@@ -54,7 +54,8 @@ def count(
     """Returns those that are due, and how long any are back. A lacking reading counts for `weight` rounds."""
     if kind == "unreached":
         listed = site.roster if decision.status == "refused" else decision.unreached
-        present = marked(without(listed if at.earlier is None else [], excused), Presence(DOUBTFUL))
+        overdue = without(listed if at.earlier is None else [], union(excused, decision.awaited))
+        present = marked(overdue, Presence(DOUBTFUL))
     else:
         listed = decision.no_reading
         new = without(listed, union(excused, at.earlier.heard if at.earlier and at.earlier.read else []))

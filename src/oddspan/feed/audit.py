@@ -144,6 +144,9 @@ def _end(spool: FeedSpool, cells: RoundRecords, last: Saved | None) -> None:
         db.execute("UPDATE rounds SET unheard = ? WHERE place = ?", row)
     unsaved = "came_s IS NULL AND coalesce(verdict, x'') NOT IN (SELECT verdict FROM logged_late)"
     db.execute(f"UPDATE rivals SET came_s = 0 WHERE {unsaved}")
+    lost = "FROM peak_verdicts WHERE verdict NOT IN (SELECT verdict FROM logged_late)"
+    db.execute(f"UPDATE peaks SET came_s = 0, shown = x'' WHERE place IN (SELECT place {lost})")
+    db.execute(f"DELETE {lost}")
     mixed = "SELECT place FROM logged_under GROUP BY place HAVING min(revision) < max(revision)"
     db.execute(f"DELETE FROM logged_under WHERE place NOT IN ({mixed})")
     for table in "logged", "logged_late", "logged_blank":

@@ -11,7 +11,8 @@ from typing import Final, NamedTuple, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
-from oddspan.feed import rivals
+from oddspan.feed import extremes, rivals
+from oddspan.feed.lateness import Lateness
 from oddspan.feed.notices import Notices
 from oddspan.feed.spool import FeedSpool, Layer
 from oddspan.site.formats.timeline import Timeline
@@ -89,6 +90,9 @@ class RoundRecords:
         """By column. A spool of 0.4.0 lacks them, and has its columns in the order of the numbers."""
         self.news_s = now_s
         """When the last record of the newest round came."""
+        self.lateness = Lateness(spool, now_s)
+        self.stirred: set[int] = set()
+        """The rounds that have had records since they were held against the limits."""
 
     def revise(self, site: Site) -> None:
         """Call this before anything else too."""
@@ -104,6 +108,7 @@ class RoundRecords:
             self.names = [*known]
             self._spool.remember("columns", self.names)
         self.width, self.round_us = len(known), site.round_slots * SECOND_US // SLOTS_PER_SECOND
+        self.lateness.revise(site, self.width)
         self.latest_us = np.zeros(self.width, np.int64)
         """By column, the time of its latest record."""
         self._last_us = np.zeros((len(Layer), self.width), np.int64)
@@ -121,7 +126,12 @@ class RoundRecords:
     def time_us(self, place: int) -> int:
         return (self._state.phase_us or 0) + place * self.round_us
 
-    def take(self, layer: int, taken: Taken, now_s: float) -> None:
+    def take(self, layer: int, taken: Taken, now_s: float, late_s: float | None = None) -> None:
+        """Records of one source, which may state its own lateness."""
+        self.lateness.hear(layer, self.columns[taken.sensors], late_s, now_s)
+        self.put(layer, taken, now_s)
+
+    def put(self, layer: int, taken: Taken, now_s: float) -> None:
         state, wanted = self._state, taken.times >= self._spool.since_us
         times, values = taken.times[wanted], taken.values[wanted]
         sensors = self.columns[taken.sensors[wanted]]
@@ -137,6 +147,7 @@ class RoundRecords:
         new["label"] = taken.labels[wanted]
         self._keep_blanked(Taken._make(each[wanted] for each in taken), places)
         own, rows = np.unique(places, return_inverse=True)
+        self.stirred.update(own.tolist())
         size, gaps_us = STEP_CELLS // self.width + 1, rivals.gaps_us(times, sensors, self._last_us[layer])
         # A fast logger's record comes soon after the one before, or with the very same time.
         returns, apart = gaps_us != 0, ((gaps_us < 0) | (gaps_us >= self.round_us)) & (gaps_us != times)
@@ -148,7 +159,28 @@ class RoundRecords:
                 each[part] for each in (rows - first, sensors, new, behind, apart, returns)
             )
             self._set_aside(rounds, layer, came, now_s)
+            before = np.array([each.cells[:, layer] for each in rounds])[came.rows, came.sensors]
             self._merge(rounds, layer, came, now_s)
+            if layer == Layer.READINGS:
+                self._keep_extremes(rounds, came, before, now_s)
+
+    def _keep_extremes(
+        self, rounds: list[OpenRound], came: _Arrivals, before: NDArray[np.void], now_s: float
+    ) -> None:
+        """`before` has the record that each arrival's cell had, which may have lost its round to it."""
+        taken = np.array([each.cells[:, Layer.READINGS] for each in rounds])[came.rows, came.sensors]
+        for records in before, came.new:
+            left = (np.abs(records["value"] - taken["value"]) > 0) & (records["label"] == taken["label"])
+            for row in np.unique(came.rows[left]).tolist():
+                own = left & (came.rows == row)
+                extremes.widen(
+                    self._spool.db,
+                    rounds[row].place,
+                    self.width,
+                    came.sensors[own],
+                    records["value"][own],
+                    now_s,
+                )
 
     def _keep_blanked(self, taken: Taken, places: NDArray[np.int64]) -> None:
         """Until a round is judged, a further revision may yet become its own."""
@@ -188,7 +220,7 @@ class RoundRecords:
             place, whose, offsets = rounds[row].place, cells[lost] % count, records["offset_s"][lost]
             spares = rivals.Spares(db, place, layer)
             is_rival = (behind[lost] != behind[won]) | apart[np.maximum(lost, won)]
-            found = np.flatnonzero(is_rival & ~spares.has(whose, offsets))
+            found = np.flatnonzero(is_rival & ~spares.has(whose, offsets) & ~spares.are_fast(whose))
             found = found[np.unique(whose[found], return_index=True)[1]]
             rivals.keep(db, layer, place, whose[found], records[lost[found]], now_s)
             spares.add(np.delete(whose, found), np.delete(records[lost], found), now_s)
@@ -284,8 +316,12 @@ class RoundRecords:
         sql = "UPDATE rounds INDEXED BY kept SET cells = NULL, labels = x'' WHERE cells IS NOT NULL"
         sql += " AND opened_s IS NULL AND place NOT IN (SELECT place FROM unlisted)"
         sql += " AND place NOT IN (SELECT place FROM rivals INDEXED BY waiting WHERE came_s IS NOT NULL)"
-        tables = "rivals WHERE came_s IS NULL AND", "spares WHERE", "blanks WHERE"
-        for each in f"{sql} AND", *(f"DELETE FROM {table}" for table in tables):
+        tables = ["rivals WHERE came_s IS NULL AND", "spares WHERE", "blanks WHERE"]
+        peaks = "peaks INDEXED BY with_extremes"
+        spent = "WHERE extremes != x'' AND came_s IS NULL AND place NOT IN (SELECT place FROM unlisted) AND"
+        tables += [f"{peaks} {spent} run = x'' AND"]
+        updates = f"{sql} AND", f"UPDATE {peaks} SET extremes = x'' {spent} run != x'' AND"
+        for each in *updates, *(f"DELETE FROM {table}" for table in tables):
             self._spool.db.execute(f"{each} place < ?", ((self._state.head or 0) - kept,))
 
 

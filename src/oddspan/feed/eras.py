@@ -44,27 +44,39 @@ class Gauging:
         self.site, self._judge, self._columns = site, CentralJudge(site), cells.columns[: site.sensors]
         self.in_use, self.pace = cells.spread(site.measures(sensors)), cells.spread(pace)
         self.ignored = np.isin(cells.names, site.settings.readings.ignore or [""]) & ~self.in_use
-        self._channels = cells.spread(site.channel_of)
+        self.channels = cells.spread(site.channel_of)
         _, self._zeros, self.per_kelvin, self._resolutions = map(cells.spread, site.gauging(sensors))
         self._scales = [
             (lane, each.resolution, unit_of(each.unit), each.limits)
             for lane, each in zip(site.lanes, site.channels, strict=True)
         ]
+        bounds = np.full((len(site.channels) + 1, 2, 2), np.inf)
+        for index, channel in enumerate(site.channels):
+            for limit in channel.limits:
+                bounds[index, int(limit.sign > 0), int("_" in limit.name)] = limit.sign * limit.steps
+        self._bounds, self.has_limits = bounds[self.channels].transpose(1, 2, 0), np.isfinite(bounds).any()
+
+    def passed(self, outwards: NDArray[np.float64]) -> Chosen:
+        """By side, limit and column. `outwards` has each column's steps by side, the low one's negated."""
+        return outwards[:, None] > self._bounds
+
+    def peaks(self, steps: NDArray[np.float64]) -> Decision:
+        return self._judge.peaks(steps[self._columns])
 
     def measures_as(self, other: "Gauging", values: NDArray[np.float64]) -> Chosen:
         """The sensors for which these values mean the same under both."""
         twins = [other._scales.index(each) if each in other._scales else UNTAKEN for each in self._scales]
-        alike = np.array([*twins, UNTAKEN])[self._channels] == other._channels
+        alike = np.array([*twins, UNTAKEN])[self.channels] == other.channels
         alike &= (self._zeros == other._zeros) & (self.per_kelvin == other.per_kelvin)
         alike &= self._blanks(values) == other._blanks(values)
         return np.asarray(alike & self.in_use & other.in_use)
 
     def _blanks(self, values: NDArray[np.float64]) -> Chosen:
-        return np.isnan(in_range(values, self.site.channels, self._channels))
+        return np.isnan(in_range(values, self.site.channels, self.channels))
 
     def steps(self, this: OpenRound) -> NDArray[np.float64]:
         values, celsius = this.cells["value"].T
-        values = in_range(values, self.site.channels, self._channels)
+        values = in_range(values, self.site.channels, self.channels)
         steps = to_steps(values, baselines(self._zeros, self.per_kelvin, celsius), self._resolutions)
         if this.recalled is not None:
             steps = np.where(np.isnan(steps), to_steps(this.recalled, 0, self._resolutions), steps)

@@ -4,11 +4,12 @@ from collections.abc import Sequence
 from typing import Final
 
 import numpy as np
+from msgspec import structs
 from numpy.typing import NDArray
 
 from oddspan.detect.exact import StepOutlier, StepVerdict, ranked
 from oddspan.detect.limits import StepBreach, breach_of, excess_of
-from oddspan.log.decision import LACKS_RECORDS, Band, Decision, Explanation
+from oddspan.log.decision import LACKS_RECORDS, PEAKS, Band, Decision, Explanation, Status
 from oddspan.log.values import encode_columns
 from oddspan.site.distances import distance_table
 from oddspan.site.model import Channel, Site, ranges_of
@@ -53,8 +54,6 @@ class CentralJudge:
         kept = np.full(site.sensors, watched is None)
         kept[[sensor for sensor in watched or () if sensor < site.sensors]] = True
         kept[[entry.sensor for verdict in verdicts for entry in (*verdict.threshold, *verdict.top)]] = False
-        sensors = np.flatnonzero(kept & covered)
-        columns = np.array([sensors, steps[sensors], np.fmax(distance[sensors], -1)]).astype(np.int64)
         blank, is_partial = self._in_use & ~covered & ~unreached, unreached.any()
         return Decision(
             number,
@@ -67,19 +66,38 @@ class CentralJudge:
             verdicts,
             Explanation([_bands(steps[each]) for each in self._members if explained]),
             revision=site.revision,
-            values=encode_columns(*columns.tolist()),
+            values=_encoded(np.flatnonzero(kept & covered), steps, distance),
         )
 
-    def _verdict(
-        self, channel: Channel, sensors: NDArray[np.int64], steps: Floats, distance: Floats, unreached: int
-    ) -> StepVerdict:
+    def peaks(self, steps: Floats) -> Decision:
+        """These readings were taken at different times, so it holds them only against the limits."""
+        covered, nothing = ~np.isnan(steps), np.full_like(steps, np.nan)
+        verdicts = [
+            StepVerdict(True, [], [], self._breaches(channel, own[covered[own]], steps))
+            for channel, own in zip(self._site.channels, self._members, strict=True)
+        ]
+        unreached = ranges_of(self._in_use & ~covered)
+        status: Status = "partial" if unreached else "complete"
+        count, values = int(np.count_nonzero(covered)), _encoded(np.flatnonzero(covered), steps, nothing)
+        decision = Decision(0, status, PEAKS, 0, count, unreached, [], verdicts, values=values)
+        return structs.replace(decision, revision=self._site.revision, rivals=ranges_of(covered))
+
+    def _breaches(
+        self, channel: Channel, sensors: NDArray[np.int64], steps: Floats
+    ) -> tuple[StepBreach, ...]:
         values, beyond = steps[sensors].astype(np.int64), list[StepBreach]()
         for limit in channel.limits:
             if len(over := np.flatnonzero((values - limit.steps) * limit.sign > 0)):
                 readings = zip(sensors[over].tolist(), values[over].tolist(), strict=True)
                 beyond.append(breach_of(limit, excess_of(limit, readings, self._site.order), sensors[over]))
+        return tuple(beyond)
+
+    def _verdict(
+        self, channel: Channel, sensors: NDArray[np.int64], steps: Floats, distance: Floats, unreached: int
+    ) -> StepVerdict:
+        values, beyond = steps[sensors].astype(np.int64), self._breaches(channel, sensors, steps)
         if len(sensors) <= channel.k:
-            return StepVerdict(True, [], [], tuple(beyond))
+            return StepVerdict(True, [], [], beyond)
         gaps = distance[sensors].astype(np.int64)
         lists = ranked(gaps, self._order[sensors], channel.threshold_steps, channel.top)
         threshold, top = (
@@ -92,7 +110,12 @@ class CentralJudge:
             least = distance_table(steps[None, sensors], others)[0] if others > 0 else np.zeros(len(sensors))
             sure = (least[lists[0]] >= (channel.threshold_steps or 0)).tolist()
             threshold = [entry._replace(certain=each) for entry, each in zip(threshold, sure, strict=True)]
-        return StepVerdict(False, threshold, top, tuple(beyond))
+        return StepVerdict(False, threshold, top, beyond)
+
+
+def _encoded(sensors: NDArray[np.int64], steps: Floats, distance: Floats) -> bytes:
+    columns = np.array([sensors, steps[sensors], np.fmax(distance[sensors], -1)]).astype(np.int64)
+    return encode_columns(*columns.tolist())
 
 
 def _bands(steps: Floats) -> list[Band]:

@@ -2,18 +2,21 @@
 
 Each is remembered for as long as its round's records are, so that it is judged once however often it comes.
 So are the times of a fast logger's *spare* records, which no round takes, or their repeats would seem new. A
-logger is fast if it has spares in two rounds running. So a *lone* spare waits for the next round, and is a
-rival unless that has one too.
+logger is fast if it has many spares in a round, or any in two rounds running. So a *lone* spare waits for the
+next round, and is a rival unless its logger proves fast. `peaks.py` holds them all against the limits.
 """
 
 import sqlite3
 from collections.abc import Iterator
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from oddspan.feed.spool import Layer
+
+MOST_LONE: Final = 4
+"""Each costs a late verdict, and a logger that an event has woken may write thousands in one round."""
 
 Ints = NDArray[np.int64]
 
@@ -53,6 +56,10 @@ class Spares:
     def has(self, sensors: Ints, offsets: NDArray[np.float32]) -> NDArray[np.bool_]:
         return np.isin(sensors, self.sensors) & np.isin(offsets, self._offsets)
 
+    def are_fast(self, sensors: Ints) -> NDArray[np.bool_]:
+        place, layer = self._key
+        return np.isin(sensors, np.intersect1d(self.sensors, Spares(self._db, place - 1, layer).sensors))
+
     def add(self, sensors: Ints, records: NDArray[np.void], now_s: float) -> None:
         place, layer = self._key
         if layer == Layer.READINGS:
@@ -85,6 +92,8 @@ def settle_lone(db: sqlite3.Connection, place: int, came_s: float) -> None:
     sql = f"SELECT DISTINCT place FROM rivals INDEXED BY waiting WHERE {waiting}"
     for (own,) in db.execute(sql, (place, came_s)).fetchall():
         fast = [(own, sensor) for sensor in Spares(db, own + 1, Layer.READINGS).sensors.tolist()]
+        sql = "SELECT place, sensor FROM rivals WHERE place = ? AND lone GROUP BY sensor HAVING count(*) > ?"
+        fast += db.execute(sql, (own, MOST_LONE))
         db.executemany("DELETE FROM rivals WHERE place = ? AND sensor = ? AND lone", fast)
         db.execute("UPDATE rivals SET lone = 0 WHERE place = ?", (own,))
 

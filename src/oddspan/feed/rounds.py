@@ -1,7 +1,8 @@
 """Rounds become verdicts, by the records' own times. No clock and no socket.
 
 1. A record belongs to the nearest round, and a round takes each sensor's nearest record.
-2. Rounds are judged in order. Each is judged once it has all its records, or has waited `late_seconds`.
+2. Rounds are judged in order. Each is judged once it has all its records, or has waited as long as their
+   sources may be late. `peaks.py` cuts that short for a record beyond a limit.
 3. A round without records is refused once a later one is judged. If no new record comes at all, they are
    refused when the `unreached` alarm is due. So records that come in batches still make rounds.
 4. Records for a round that is past give a late verdict, among all of that round's records. A reading that a
@@ -24,6 +25,7 @@ from oddspan.feed.ahead import AHEAD_US
 from oddspan.feed.cells import FIELDS, STEP_CELLS, OpenRound, RoundRecords, Taken, packed
 from oddspan.feed.eras import Eras, Hearing
 from oddspan.feed.notices import Notices
+from oddspan.feed.peaks import LimitWatch
 from oddspan.feed.recall import Recall
 from oddspan.feed.reports import GaugeReports
 from oddspan.feed.spool import FeedSpool, Layer, draw_id
@@ -34,10 +36,8 @@ from oddspan.port.names import Names, RoundName, merged
 from oddspan.site.formats.roster import some
 from oddspan.site.formats.times import SECOND_US, as_datetime
 from oddspan.site.history import History
-from oddspan.site.model import ranges_of
+from oddspan.site.model import ranges_of, within
 
-USUAL_LATE_S: Final = 5.0, 60.0
-"""Unless the site says otherwise, a round waits for half its length, within these."""
 LONGEST_GAP: Final = 1000
 """More rounds than this without a record are a standstill: a gap in the times, and a new clock."""
 NO_RECORD: Final = "no record of this time had reached the feed"
@@ -54,8 +54,7 @@ class Rounds:
         self._reports = GaugeReports(spool, self.cells)
         self.recall = Recall(spool.db, self.cells)
         self._unlisted = Unlisted(spool, self.cells, notices)
-        self._started_s = now_s
-        """Since when any record could come."""
+        self._lateness = self.cells.lateness
         self._ways_to_miss = ways_to_miss
         self._left_at = spool.state.head
         """The head at its start, until it has judged the rounds of its absence."""
@@ -71,14 +70,13 @@ class Rounds:
         self.eras = Eras(self._spool, history, self.cells, now_s)
         blanked = self.cells.blanked()
         fits = ~np.isnan(self.eras.in_range(blanked))
-        self.cells.take(Layer.READINGS, Taken._make(each[fits] for each in blanked), self.cells.news_s)
+        self.cells.put(Layer.READINGS, Taken._make(each[fits] for each in blanked), self.cells.news_s)
         self._unlisted.revise(self.eras)
         self._reports.revise(site)
         valued = np.frombuffer(self._spool.recall("valued", bytes) or b"", "<i8")
         self._valued = np.pad(valued, (0, self.cells.width - len(valued)))
         """By column, the last place at which it had a reading, or before it first showed that it has none."""
-        stated_s = site.settings.feed.late_seconds
-        self._late_s = float(np.clip(site.round_seconds / 2, *USUAL_LATE_S)) if stated_s is None else stated_s
+        self._limits = LimitWatch(self._spool, self.cells, self.eras, self._lateness.usual_s)
 
     def close(self) -> None:
         self._reports.save()
@@ -88,7 +86,11 @@ class Rounds:
         state, cells, db = self._state, self.cells, self._spool.db
         size = min(room, STEP_CELLS // cells.width + 1)
         # A wall clock that is set back must not hold up the rounds.
-        cells.news_s, self._started_s = min(cells.news_s, now_s), min(self._started_s, now_s)
+        cells.news_s, self._lateness.started_s = (
+            min(cells.news_s, now_s),
+            min(self._lateness.started_s, now_s),
+        )
+        self._now_s = now_s
         self._known, self._kept = known, None if self._site.settings.feed.save_values else watched
         past = range(state.uncharted[1] if state.uncharted else 0, state.head or 0)
         late, timely = (
@@ -109,17 +111,18 @@ class Rounds:
             self._mind_pace(this.place)
             self._mind_absence(this)
             self._refuse_until(this.place)
-            self._send(this.place, self._reports.added(own.records, decision))
+            self._send_round(this.place, self._reports.added(own.records, decision))
             if not decision.covered:
                 self._note_blanks(this.place, b"", np.zeros_like(this.covered))
             self._close(this, [own], later)
             self._advance(this.place + 1)
         rivalled = self._judge_rivals(now_s, past.start, size)
+        peaked = self._limits.judge(range(past.start, state.head or 0), now_s, size, self._send_late)
         self._mind_silence(now_s)
         if had_late or timely:
             self._reports.tend()
             self._spool.remember("valued", self._valued.tobytes())
-        return bool(had_late or timely or rivalled)
+        return bool(had_late or timely or rivalled or peaked)
 
     def _judge_late(self, rounds: list[OpenRound]) -> bool:
         """Returns whether it has dealt with any."""
@@ -146,11 +149,12 @@ class Rounds:
             digest = self._send_late(this.place, self._reports.added(this, decision))
             if (blanks := _new_blanks(own)).any():
                 self._note_blanks(this.place, digest, blanks)
-            if decision.revision == self.eras.at(this.place).site.revision:
-                age_s = this.touched_s - self.cells.time_us(this.place) / SECOND_US
+            age_s = this.touched_s - self.cells.time_us(this.place) / SECOND_US
+            is_overdue = (age_s >= self._lateness.seconds[own.own & ~this.covered, 0]).all()
+            if is_overdue and decision.revision == self.eras.at(this.place).site.revision:
                 self._notices.warn(
                     f"records came {age_s:.0f} s after their time, and gave a late verdict;"
-                    " if that is usual, set the logger's clock, or raise late_seconds in site.toml's [feed]"
+                    " if that is usual, set the logger's clock, or raise late_seconds for its source"
                 )
         for each in closing:
             self._close(*each)
@@ -171,7 +175,7 @@ class Rounds:
         )
 
     def _judge_rivals(self, now_s: float, first: int, size: int) -> bool:
-        db, head, wait_s = self._spool.db, self._state.head or 0, min(self._late_s, USUAL_LATE_S[1])
+        db, head, wait_s = self._spool.db, self._state.head or 0, self._lateness.usual_s
         rivals.settle_lone(db, head - 2, now_s - 2 * self._site.round_seconds - wait_s)
         had_any = False
         for due in list(rivals.due(db, range(first, head), now_s - wait_s, size)):
@@ -199,34 +203,34 @@ class Rounds:
         """The first rounds of these places that wait for nothing more."""
         sql = f"SELECT {FIELDS} FROM rounds INDEXED BY unjudged WHERE opened_s IS NOT NULL"
         sql += " AND NOT EXISTS (SELECT 1 FROM outbox WHERE serial = awaits)"
-        place = self._state.head
+        place, due = self._state.head, None
         for row in self._spool.db.execute(
             f"{sql} AND place >= ? AND place < ? ORDER BY place LIMIT ?", (places.start, places.stop, size)
         ):
             this = self.cells.opened(*row)
-            time_s = self.cells.time_us(this.place) / SECOND_US
-            # A backlog is overdue as it comes, but its other loggers may be about to deliver theirs.
-            since_s = max(this.opened_s or 0, self._started_s)
-            waits = now_s < time_s + self._late_s or 0 <= now_s - since_s < min(self._late_s, USUAL_LATE_S[1])
-            if waits and ((place is not None and place < this.place) or not self._is_whole(this, now_s)):
-                return
+            waits = self._lateness.waits(
+                self.cells.time_us(this.place) / SECOND_US, this.opened_s or 0, now_s
+            )
+            follows_a_gap = place is not None and place < this.place
+            if waits.any() and (waits & self._lacking(this, follows_a_gap, now_s)).any():
+                due = self._limits.last_due(places, now_s, size) if due is None else due
+                if this.place > due:
+                    return
             place = max(place or 0, this.place + 1)
             yield this
 
-    def _is_whole(self, this: OpenRound, now_s: float) -> bool:
-        """An empty cell may be another logger's column, so it counts only from a gauge that has failed."""
+    def _lacking(self, this: OpenRound, follows_a_gap: bool, now_s: float) -> NDArray[np.bool_]:
+        """By column and layer. An empty cell may be another logger's, unless its gauge has failed."""
         offsets_s, values, gauging = this.cells["offset_s"], this.cells["value"], self.eras.at(this.place)
         rested = np.where(self._valued > 0, np.abs(this.place - self._valued), gauging.pace)
         unheard = np.isnan(offsets_s[:, 0]) & (rested >= np.where(gauging.pace > 1, gauging.pace, 0))
         unread = np.isnan(values[:, 0]) & (rested == gauging.pace)
         cold = (gauging.per_kelvin != 0) & ~np.isnan(values[:, 0]) & np.isnan(offsets_s[:, 1])
-        if ((unheard | unread | cold) & gauging.in_use).any():
-            return False
         # A record from before the round's time may be followed by a nearer one.
-        early_s = -offsets_s[
-            (offsets_s[:, 0] < 0) & (self.cells.latest_us < self.cells.time_us(this.place)), 0
-        ]
-        return not 0 <= now_s - this.touched_s < 2 * early_s.max(initial=0)
+        rested_s, is_last = now_s - this.touched_s, self.cells.latest_us < self.cells.time_us(this.place)
+        early = is_last & (rested_s >= 0) & (rested_s < -2 * offsets_s[:, 0])
+        lacking = np.column_stack([unheard | unread | early | follows_a_gap, cold])
+        return np.asarray(lacking & gauging.in_use[:, None])
 
     def _verdicts(self, hearings: list[Hearing]) -> Iterator[Decision]:
         for gauging, run in groupby(hearings, lambda each: each.gauging):
@@ -245,6 +249,7 @@ class Rounds:
         this.unheard &= (unheard := np.isnan(this.cells["offset_s"][:, 0]))
         np.putmask(self._valued, (self._valued == 0) & ~unheard, this.place - self.eras.latest.pace)
         np.maximum(self._valued, this.place * this.covered, out=self._valued)
+        self._limits.close(this)
         waits = (this.opened_s, self._state.serial - 1) if put_off else (None, None)
         row = *waits, *map(packed, (this.covered, this.doubted, this.unheard)), this.place
         changes = "opened_s = ?, awaits = ?, covered = ?, doubted = ?, unheard = ?"
@@ -273,7 +278,8 @@ class Rounds:
         if self._left_at is None:
             return
         silent = self.cells.load(self._left_at - 1).covered & np.isnan(this.cells["offset_s"][:, 0])
-        left_us, is_back = self.cells.time_us(self._left_at), self._started_s * SECOND_US
+        silent &= ~self._awaited(this.place)
+        left_us, is_back = self.cells.time_us(self._left_at), self._lateness.started_s * SECOND_US
         if left_us < is_back and (
             this.place > (self._state.head or 0) or (silent & (self.eras.latest.pace == 1)).any()
         ):
@@ -297,14 +303,13 @@ class Rounds:
 
     def _mind_silence(self, now_s: float) -> None:
         site, head, self.is_stalled = self._site, self._state.head, False
+        late_s = self._lateness.seconds[self.eras.latest.in_use, 0].max(initial=0).item()
         if (
             head is None
-            or now_s - self.cells.news_s < site.alarms.unreached_rounds * site.round_seconds + self._late_s
+            or now_s - self.cells.news_s < site.alarms.unreached_rounds * site.round_seconds + late_s
         ):
             return
-        overdue = (
-            round((now_s - self._late_s) * SECOND_US) - self.cells.time_us(0)
-        ) // self.cells.round_us + 1
+        overdue = (round((now_s - late_s) * SECOND_US) - self.cells.time_us(0)) // self.cells.round_us + 1
         sql = "SELECT 1 FROM rounds INDEXED BY unjudged WHERE opened_s IS NOT NULL AND place >= ?"
         self.is_stalled = now_s * SECOND_US < self.cells.time_us(head - 1)
         if overdue > head and not self._spool.db.execute(sql, (head,)).fetchone():
@@ -318,8 +323,17 @@ class Rounds:
         for place in range(state.head, stop):
             site = self.eras.at(place).site
             refusal = refused(0, NO_RECORD, 0, len(site.channels))
-            self._send(place, structs.replace(refusal, unreached=site.roster, revision=site.revision))
+            self._send_round(place, structs.replace(refusal, unreached=site.roster, revision=site.revision))
         self._advance(stop)
+
+    def _awaited(self, place: int) -> NDArray[np.bool_]:
+        return self._lateness.awaited(self.cells.time_us(place) / SECOND_US, self._now_s)
+
+    def _send_round(self, place: int, decision: Decision) -> None:
+        if decision.unreached and (awaited := self._awaited(place)[self.cells.columns]).any():
+            awaited &= within(np.array(decision.unreached, np.int64).ravel(), np.arange(len(awaited)))
+            decision = structs.replace(decision, awaited=ranges_of(awaited))
+        self._send(place, decision)
 
     def _send_late(self, place: int, decision: Decision) -> bytes:
         """Returns its digest."""

@@ -132,6 +132,14 @@ _SCHEMAS: Final = (
     ALTER TABLE pieces ADD released INTEGER DEFAULT 0;
     DROP TABLE baselines;
     """,
+    """
+    CREATE TABLE peaks (
+        place INTEGER PRIMARY KEY, came_s REAL, extremes BLOB, shown BLOB DEFAULT x'', run BLOB DEFAULT x''
+    );
+    CREATE INDEX unshown ON peaks (place) WHERE came_s IS NOT NULL;
+    CREATE INDEX with_extremes ON peaks (place) WHERE extremes != x'';
+    CREATE TABLE peak_verdicts (place INTEGER, verdict BLOB);
+    """,
 )
 """Each leads from the version before to its own. The first is that of 0.4.0."""
 

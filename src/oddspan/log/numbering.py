@@ -46,13 +46,22 @@ def propose(
         horizon = rounds[-1].number + 1 + max(each.rest for each in offers)
         stop = _stop(end, rounds, horizon, patience, calendar.round_ms / 1000)
         stop = stop if unplayed is None else min(stop, unplayed)
+    late = []
     for number, draft in steps:
         if number is None and draft.is_verdict:
-            yield Unchained(late_body(draft.body), late_id(draft.digest))
+            late.append(draft)
         elif number is not None and number >= stop:
             break  # What comes after is late only if this round is saved.
+    # A feed's late verdict adds to its round, so the alarms must have had that.
+    names = {each.draft.name for each in rounds if each.draft.final}
+    yield from (_late_note(each) for each in late if each.name not in names)
     yield from _offset_notes(ledger, [each for each in rounds if each.number < stop])
     yield from map(Unchained, _bodies(end, stop, rounds, own, calendar))
+    yield from (_late_note(each) for each in late if each.name in names)
+
+
+def _late_note(draft: Draft) -> Unchained:
+    return Unchained(late_body(draft.body), late_id(draft.digest))
 
 
 def foreseen(

@@ -1,0 +1,128 @@
+"""Holding every record against the limits as soon as it is read. See journal/fed-limits.md.
+
+1. A record beyond a limit is *urgent* if its sensor was within that limit in the round before. For each
+   channel and limit, only a round's first counts as such.
+2. An urgent record ends the waiting of its round, and so of all before it. Any other record beyond a limit
+   cuts that to the usual wait, however late its site's slowest logger may be.
+3. The records that a round has not taken give a late verdict of *peaks*. They do so only if a sensor passes a
+   limit that the round has not shown it beyond, or goes further than in its whole run of such rounds. Unless
+   that is urgent, it waits as long as is usual. So a logger that stays beyond a limit adds few verdicts.
+"""
+
+from collections.abc import Callable
+from dataclasses import replace
+from heapq import nlargest
+from typing import Final
+
+import numpy as np
+from numpy.typing import NDArray
+
+from oddspan.feed.cells import OpenRound, RoundRecords
+from oddspan.feed.eras import Eras, Gauging
+from oddspan.feed.extremes import Sides, extremes_at, pack_sides, unpack_sides
+from oddspan.feed.spool import FeedSpool
+from oddspan.log.decision import Decision
+from oddspan.site.formats.times import SECOND_US
+
+_SIGNS: Final = np.array([[-1], [1]])
+_REMEMBERED_ROUNDS: Final = 64
+
+Passed = NDArray[np.bool_]
+"""By side, by limit and by column, whether a value lies beyond."""
+
+
+class LimitWatch:
+    """Under one history. A value counts outwards here: a low one as its steps' negative."""
+
+    def __init__(self, spool: FeedSpool, cells: RoundRecords, eras: Eras, usual_s: float) -> None:
+        self._db, self._cells, self._eras, self._usual_s = spool.db, cells, eras, usual_s
+        self._due_s: dict[int, float] = {}
+        """By place, when each open round with a record beyond a limit stops waiting."""
+        self._urged: dict[tuple[int, bool], set[tuple[int, int, int]]] = {}
+        """By place, for its round and for its peaks: each side, limit and channel that has been urgent."""
+        sql = "SELECT place FROM rounds INDEXED BY unjudged WHERE opened_s IS NOT NULL"
+        cells.stirred = {place for (place,) in self._db.execute(sql)}
+
+    def last_due(self, places: range, now_s: float, most: int) -> int:
+        """The last of these rounds that must wait no longer, or -1. It looks anew at the `most` latest."""
+        cells = self._cells
+        for place in nlargest(most, cells.stirred):
+            cells.stirred.remove(place)
+            if self._eras.at(place).has_limits and (this := cells.load(place)).opened_s is not None:
+                passed = self._passed(this) & ~this.covered
+                if self._is_urgent(place, passed, False):
+                    self._due_s[place] = 0
+                elif passed.any():
+                    since_s = max(cells.time_us(place) / SECOND_US, min(this.opened_s, now_s))
+                    self._due_s.setdefault(place, since_s + self._usual_s)
+        return max((x for x, due_s in self._due_s.items() if x in places and due_s <= now_s), default=-1)
+
+    def close(self, this: OpenRound) -> None:
+        """The round's verdict has been made. Its peaks may now follow."""
+        self._due_s.pop(this.place, None)
+        self._cells.stirred.discard(this.place)
+        sql = "UPDATE peaks SET came_s = coalesce(came_s, ?) WHERE place = ?"
+        self._db.execute(sql, (this.touched_s, this.place))
+
+    def judge(self, places: range, now_s: float, most: int, send: Callable[[int, Decision], bytes]) -> bool:
+        """`send` returns the verdict's digest. Returns whether it has dealt with any round's peaks."""
+        sql = "SELECT place, came_s FROM peaks INDEXED BY unshown WHERE came_s IS NOT NULL"
+        sql += " AND place >= ? AND place < ? ORDER BY place LIMIT ?"
+        rows = self._db.execute(sql, (places.start, places.stop, most)).fetchall()
+        return any([self._judge(place, 0 <= now_s - came_s < self._usual_s, send) for place, came_s in rows])
+
+    def _judge(self, place: int, may_wait: bool, send: Callable[[int, Decision], bytes]) -> bool:
+        this, (shown, _), verdicts = self._cells.load(place), self._kept(place), list[Decision]()
+        before = self._kept(place - 1)[1] if self._eras.at(place - 1) is self._eras.at(place) else np.nan
+        run, unshown = np.full_like(shown, np.nan), np.zeros((2, 2, self._cells.width), bool)
+        for gauging, _, whose in self._eras.hearings(this):
+            own, peaks = (np.where(whose & this.covered, x, np.nan) for x in self._outwards(this, gauging))
+            furthest, known = np.fmax(own, peaks), np.fmax(own, shown)
+            is_beyond = np.asarray(gauging.passed(furthest).any(axis=1))
+            unshown |= (new := gauging.passed(peaks) & ~gauging.passed(known))
+            is_news = new.any(axis=1) | (is_beyond & (peaks > np.fmax(known, before)))
+            for side in np.flatnonzero(is_news.any(axis=1)):
+                listed = is_beyond[side] & (peaks[side] > own[side])
+                verdicts.append(gauging.peaks(np.where(listed, _SIGNS[side] * peaks[side], np.nan)))
+                shown[side, listed] = peaks[side, listed]
+            run[is_beyond] = np.fmax(furthest, before)[is_beyond]
+        if verdicts and not self._is_urgent(place, unshown, True) and may_wait:
+            return False
+        digests = [(place, send(place, each)) for each in verdicts]
+        self._db.executemany("INSERT INTO peak_verdicts VALUES (?, ?)", digests)
+        sql = "UPDATE peaks SET came_s = NULL, shown = ?, run = ? WHERE place = ?"
+        self._db.execute(sql, (pack_sides(shown), pack_sides(run), place))
+        return True
+
+    def _kept(self, place: int) -> list[Sides]:
+        """The peaks that the round's verdicts have shown, and the furthest in each sensor's run up to it."""
+        row = self._db.execute("SELECT shown, run FROM peaks WHERE place = ?", (place,)).fetchone()
+        return [unpack_sides(each, self._cells.width) for each in row or (b"", b"")]
+
+    def _outwards(self, this: OpenRound, gauging: Gauging) -> tuple[Sides, Sides]:
+        """The round's own readings, and the extremes of its other records."""
+        others = []
+        for values in extremes_at(self._db, this.place, self._cells.width):
+            other = replace(this, cells=this.cells.copy())
+            other.cells["value"][:, 0] = values
+            others.append(gauging.steps(other))
+        return _SIGNS * gauging.steps(this), _SIGNS * np.array(others)
+
+    def _passed(self, this: OpenRound) -> Passed:
+        gauging = self._eras.at(this.place)
+        return gauging.passed(np.fmax(*self._outwards(this, gauging)))
+
+    def _is_urgent(self, place: int, passed: Passed, as_peaks: bool) -> bool:
+        """It says so only once."""
+        if not passed.any():
+            return False
+        sides, limits, columns = np.nonzero(passed & ~self._passed(self._cells.load(place - 1)))
+        kinds = {
+            *zip(
+                sides.tolist(), limits.tolist(), self._eras.at(place).channels[columns].tolist(), strict=True
+            )
+        }
+        urged = self._urged.pop(key := (place, as_peaks), set())
+        self._urged = dict([*self._urged.items()][-_REMEMBERED_ROUNDS:])
+        self._urged[key] = urged.union(kinds)
+        return not kinds <= urged

@@ -1,0 +1,112 @@
+"""Every record is held against the limits as soon as it is read."""
+
+import time
+
+import numpy as np
+import pytest
+
+from harness.feeds import Fed, Logger, append, readings, wired_site
+from harness.limit_trials import LimitTrial
+from harness.processes import until
+from oddspan.feed import cells
+from oddspan.log.decision import PEAKS, Decision
+
+HOURLY = "[feed]\nlate_seconds = 3700"
+
+
+def table(logger, rows, sensors=4):
+    """Each row is a time in seconds, and H1's value. The other sensors read 600."""
+    lines = (
+        f"{logger.stamp(at_s / logger.step_s)},{value}{',600' * (sensors - 1)}\n" for at_s, value in rows
+    )
+    return f"time,{','.join(logger.names[:sensors])}\n" + "".join(lines)
+
+
+def peaks(verdicts):
+    return [(each.tick, readings(each)) for each in verdicts if each.reason == PEAKS]
+
+
+@pytest.mark.parametrize("seed", range(16))
+def test_each_record_beyond_a_limit_is_listed_in_time_and_each_peak_is_saved(tmp_path, seed):
+    LimitTrial(seed, tmp_path).play()
+
+
+def test_a_reading_beyond_a_limit_waits_for_no_hourly_logger(begin, path):
+    bench, logger = begin(path.parent, at=2, more=f"high = 700\n{HOURLY}")
+    append(path, table(logger, [(0, 600), (30, 600)]))
+    assert bench.run() == []
+    append(path, table(logger, [(60, 800)]))
+    verdicts = bench.run()
+    assert [bool(each.channels[0].beyond) for each in verdicts] == [False, False, True]
+    assert all(each.awaited == each.unreached == [(4, 8)] for each in verdicts)
+    bench.run(3000)
+    rows = "".join(f"{logger.stamp(n)},600,600,600,600\n" for n in range(3))
+    append(path.with_name("hourly.csv"), f"time,H5,H6,H7,H8\n{rows}")
+    assert [each.covered for each in bench.run()] == [8] * 3 and not bench.warning
+
+
+def test_a_logger_that_has_fallen_silent_is_not_excused_by_another_s_overload(begin, path):
+    bench, logger = begin(more=f"high = 700\n{HOURLY}")
+    bench.run(3750)
+    append(path, table(logger, [(3750, 800)]))
+    assert [(each.unreached, each.awaited) for each in bench.run()] == [([(4, 8)], [])]
+
+
+@pytest.mark.parametrize("rate", [1, 100])
+def test_a_fast_logger_that_stays_beyond_a_limit_adds_few_verdicts(begin, path, rate):
+    bench, logger = begin(more="high = 700")
+    values = np.random.default_rng(0).normal(900, 30, 1200 * rate).round().astype(int)
+    for second in range(0, 1200, 5):
+        own = range(second * rate, (second + 5) * rate)
+        append(path, table(logger, [(n / rate, values[n]) for n in own], 8))
+        bench.run(5)
+    bench.run(100)
+    verdicts = bench.verdicts()
+    assert (
+        len(verdicts) <= 41 + 10 and max(max(readings(each), default=0) for each in verdicts) == values.max()
+    )
+
+
+def test_a_logger_that_an_event_wakes_for_one_round_gives_one_verdict_of_peaks(begin, path):
+    bench, logger = begin(at=1, more="high = 700")
+    append(path, table(logger, [(0, 600), (30, 600), *((31 + n / 100, 601 + n) for n in range(1000))], 8))
+    bench.now_s += 11
+    verdicts = bench.run(80)
+    assert len(verdicts) <= 4 and peaks(verdicts) == [(1, [1600])]
+
+
+def test_a_peak_goes_by_its_round_s_temperature_though_that_comes_later(begin, path, tmp_path):
+    warmth = tmp_path / "warmth.csv"
+    bench, logger = begin(more="high = 600", columns={"per_kelvin": 5}, temperatures=(str(warmth),))
+    append(path, table(logger, [(0, 600), (1, 690), (2, 750)], 8))
+    assert peaks(bench.run(20)) == []
+    append(warmth, f"{logger.header}{logger.stamp(0)}{',20' * 8}\n")
+    assert peaks(bench.run()) == [(0, [650])]
+
+
+@pytest.mark.parametrize("kept_bytes", [0, cells.KEPT_BYTES])
+def test_a_fast_logger_s_file_that_comes_again_gives_no_further_peaks(begin, path, monkeypatch, kept_bytes):
+    monkeypatch.setattr(cells, "KEPT_BYTES", kept_bytes)
+    bench, logger = begin(at=10, more="high = 700")
+    for first in 0, 200:
+        append(path, table(logger, [(n, 600 + (n < 150) * (300 - n)) for n in range(first, first + 200)], 8))
+        bench.run(100)
+        bench.save()
+    path.write_text("\n" + path.read_text())
+    assert bench.run(100) == []
+
+
+def test_awaited_sensors_are_stored_with_their_verdict():
+    for rivals in [], [(0, 1)]:
+        for awaited in [], [(0, 1)], [(3, 900), (1000, 1001)]:
+            verdict = Decision(0, "partial", None, 0, 1, [(0, 2000)], [], [], rivals=rivals, awaited=awaited)
+            assert Decision.decode(verdict.encode()) == verdict
+
+
+def test_peaks_raise_a_limit_s_alarm_and_an_awaited_logger_raises_none(processes, tmp_path, path):
+    site = wired_site(tmp_path / "site", more=f"high = 700\n{HOURLY}")
+    logger = Logger(site, int(time.time()) - 1200)
+    append(path, table(logger, [(n, 900 if n > 900 and n % 30 == 10 else 600) for n in range(1200)]))
+    fed = Fed(processes, site, "--feed", path)
+    alarms = until(lambda: fed.get("alarms")["alarms"])
+    assert [(each["kind"], each["sensors"]["names"]) for each in alarms] == [("limit", ["H1"])]
