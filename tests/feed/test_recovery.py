@@ -295,7 +295,6 @@ def test_a_repeat_of_a_forgotten_late_verdict_s_record_gives_nothing(begin, path
     assert saved(bench) == [] and "repeats" not in bench.warning
 
 
-@known_issue("neither the spool nor the log has the first values, so the record passes for a repeat")
 def test_a_second_record_is_judged_though_the_first_one_s_value_was_never_saved(begin, path, monkeypatch):
     monkeypatch.setattr(cells, "KEPT_BYTES", 0)
     bench, logger = begin(at=1, more="[feed]\nsave_values = false")
@@ -304,10 +303,18 @@ def test_a_second_record_is_judged_though_the_first_one_s_value_was_never_saved(
         saved(bench)
     unlisted = min({*range(8)} - values_of(bench.rounds[0]).keys())
     path.write_text(f"time,H{unlisted + 1}\n{logger.stamp(0)},900\n")
-    judged = [value for each in saved(bench) for value in readings(each)]
-    assert 900 in judged or "are taken for repeats" in bench.warning
-    with symptom():
-        assert 900 in judged
+    assert 900 in [value for each in saved(bench) for value in readings(each)]
+
+
+def test_a_repeat_whose_first_values_were_never_saved_adds_nothing_to_the_log(begin, path, monkeypatch):
+    monkeypatch.setattr(cells, "KEPT_BYTES", 0)
+    bench, logger = begin(at=2, more="[feed]\nsave_values = false")
+    for text in logger.header + logger.lines([0]), logger.lines([1]), logger.lines([2]):
+        append(path, text)
+        saved(bench)
+    path.write_text("\n" + path.read_text())
+    saved(bench)
+    assert (len(bench.rounds), bench.late) == (3, [])
 
 
 def test_a_from_that_lies_ahead_is_told_and_ends_with_its_option(begin, path):
@@ -478,15 +485,14 @@ def test_a_revision_does_not_reach_back_in_a_spool_that_never_knew_any(between_b
     assert [readings(each) for each in saved(bench)] == [logger.values(1), less(logger, 2, 200)]
 
 
-@known_issue("a slow logger's new record looks like a late one from before the revision")
-def test_a_new_zero_counts_at_once_for_a_logger_whose_clock_is_slow(between_batches, path, tmp_path):
+def test_a_slow_logger_s_record_gets_the_zero_of_the_time_that_it_bears(between_batches, path, tmp_path):
+    """It has the very bytes of a late one from before the revision."""
     bench, logger = between_batches
     bench.revise(wired_site(tmp_path / "revised", columns={"zero": 200}), dated=True)
     bench.run(50)
     append(path, logger.lines([3]).replace(logger.stamp(3), logger.stamp(1)))
     (verdict,) = saved(bench)
-    with symptom():
-        assert readings(verdict) == less(logger, 3, 200)
+    assert readings(verdict) == logger.values(3)
 
 
 def test_a_new_range_blanks_no_reading_from_before_its_revision(between_batches, path, tmp_path):

@@ -83,10 +83,13 @@ class Gauging:
         return np.where(self.in_use, steps, np.nan)
 
     def differing(self, this: OpenRound) -> Chosen:
-        """The round's doubted readings that are not the saved ones."""
+        """The round's doubted readings, but for those that are known to be the saved ones."""
         if this.recalled is None:
             return np.zeros_like(this.doubted)
-        return this.doubted & (np.abs(self.steps(this) - to_steps(this.recalled, 0, self._resolutions)) > 0)
+        steps = self.steps(this)
+        return np.asarray(
+            this.doubted & ~np.isnan(steps) & (steps != to_steps(this.recalled, 0, self._resolutions))
+        )
 
     def verdicts(self, rounds: list[OpenRound], watched: Sequence[int] | None) -> Iterator[Decision]:
         table = np.array([self.steps(each)[self._columns] for each in rounds])

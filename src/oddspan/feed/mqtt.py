@@ -42,6 +42,8 @@ _FOR_EVER: Final = 2**32 - 1
 _MOST_IN_FLIGHT: Final = 2**16 - 1
 """A broker drops what it can neither send nor queue, and a large site's round is one burst."""
 _UNUSED_TOPIC: Final = "oddspan/none"
+_MAY_LACK_5: Final = None, "unsupported protocol version"
+_BROKEN: Final = "the connection was lost; a crashed broker, or a second client with this id, costs messages"
 _FORGOTTEN: Final = "the broker has forgotten the feed, and any messages for it; turn its persistence on"
 
 
@@ -141,8 +143,9 @@ class MqttSource:
         self._spooled: deque[_Arrival] = deque()
         self._unacknowledged = self._connection = 0
         self._trouble: str | None = None
+        self._refusal: str | None = None
         self._doubts: set[str] = set()
-        self._lacks_5 = self._avoids_5 = self._is_connected = self._is_resumed = self._has_ended = False
+        self._avoids_5 = self._is_connected = self._is_resumed = self._has_ended = False
         self._begun, self.is_subscribed = session.begun, False
         self._closing = threading.Event()
         self._thread = threading.Thread(target=self._run, name="mqtt", daemon=True)
@@ -183,25 +186,36 @@ class MqttSource:
             if self._closing.wait(WAIT_S):
                 return
         while not self._has_ended:
-            self._is_connected, trouble, client = False, None, None
-            try:
-                trouble = self._converse(client := self._connected())
-            except ssl.SSLCertVerificationError as error:
-                trouble = f"the broker's certificate is not trusted: {error.verify_message}; see --ca-file"
-            except (OSError, UserError) as error:
-                trouble = f"cannot reach the broker: {getattr(error, 'strerror', None) or error}"
-            except Exception as error:
-                trouble, self._avoids_5 = f"cannot read what the broker sends: {error!r}", self._is_connected
-            if client:
-                client.disconnect()
-            self._connection += 1
-            self._trouble = self._trouble or trouble if not self._is_connected and client else trouble
+            if self._attempt(not self._avoids_5) and not self._closing.is_set():
+                self._attempt(False)
             if self._closing.wait(RETRY_S if self._trouble else 0):
                 return
 
-    def _connected(self, clean: bool = False) -> Client:
+    def _attempt(self, is_5: bool) -> bool:
+        """One connection. Returns whether the broker may lack MQTT 5, which some say only by hanging up.
+
+        That is not remembered. A proxy hangs up too, and 3.1.1 lets a broker drop more of a burst.
+        """
+        self._is_connected, self._refusal, trouble, client = False, None, None, None
+        try:
+            trouble = self._converse(client := self._connected(is_5))
+        except ssl.SSLCertVerificationError as error:
+            trouble = f"the broker's certificate is not trusted: {error.verify_message}; see --ca-file"
+        except (OSError, UserError) as error:
+            trouble = f"cannot reach the broker: {getattr(error, 'strerror', None) or error}"
+        except Exception as error:
+            trouble, self._avoids_5 = f"cannot read what the broker sends: {error!r}", self._is_connected
+        if client:
+            client.disconnect()
+        self._connection += 1
+        if is_5 and client and not (self._is_connected or self._has_ended) and self._refusal in _MAY_LACK_5:
+            return True
+        self._trouble = f"the broker refuses the connection: {self._refusal}" if self._refusal else trouble
+        return False
+
+    def _connected(self, is_5: bool, clean: bool = False) -> Client:
         """Each attempt has a new client, and so takes up a certificate that has been renewed."""
-        broker, is_5 = self._broker, not (self._lacks_5 or self._avoids_5)
+        broker = self._broker
         version = MQTTProtocolVersion.MQTTv5 if is_5 else MQTTProtocolVersion.MQTTv311
         name = self._session.name
         client = Client(
@@ -236,9 +250,7 @@ class MqttSource:
                 return "a message from the broker cannot be read"
             if outcome or silent_s > 2 * SILENCE_S:
                 if self._is_connected:
-                    self._doubts.add(
-                        "the connection was lost; if the broker crashed, it may have lost messages"
-                    )
+                    self._doubts.add(_BROKEN)
                 elif self._broker.scheme == "mqtts":
                     return "the connection to the broker was lost; it may refuse the client's certificate"
                 return "the connection to the broker was lost"
@@ -256,7 +268,10 @@ class MqttSource:
 
     def _end(self, client: Client) -> None:
         client.disconnect()
-        self._is_connected, last = False, self._connected(clean=True)
+        self._is_connected, last = (
+            False,
+            self._connected(client.protocol == MQTTProtocolVersion.MQTTv5, clean=True),
+        )
         until_s = time.monotonic() + SILENCE_S
         while not (self._is_connected or last.loop(WAIT_S) or time.monotonic() > until_s):
             pass
@@ -288,8 +303,7 @@ class MqttSource:
     ) -> None:
         is_5 = client.protocol == MQTTProtocolVersion.MQTTv5
         if reason.is_failure:
-            self._lacks_5 |= is_5 and reason == "Unsupported protocol version"
-            self._trouble = f"the broker refuses the connection: {str(reason).lower()}"
+            self._refusal = str(reason).lower()
             return
         self._is_connected, self._trouble = True, None
         self._is_resumed = self._begun and flags.session_present

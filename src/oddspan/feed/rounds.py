@@ -140,8 +140,7 @@ class Rounds:
             hearings = self.eras.hearings(this)
             count = 1 if hearings[1:] and self._is_unsaved(this.place) else len(hearings)
             changed = hearings[0].gauging.differing(hearings[0].records)
-            if not any(news := [_has_news(each, changed) for each in hearings]):
-                self._mind_doubt(this)
+            news = [_has_news(each, changed) for each in hearings]
             due += [(each, this.doubted & changed.any()) for each in compress(hearings[:count], news)]
             closing.append((this, hearings[:count], hearings[count:]))
         for (own, seconds), decision in zip(due, self._verdicts([each for each, _ in due]), strict=True):
@@ -264,13 +263,6 @@ class Rounds:
             self._notices.warn(
                 "readings have no temperature in their round, and so are no reading; give the feed"
                 f" --temperatures; sensors: {some(self.cells.names, cold)}"
-            )
-
-    def _mind_doubt(self, this: OpenRound) -> None:
-        if this.recalled is None or np.isnan(this.recalled[this.doubted]).all():
-            self._notices.report(
-                f"further records for {as_datetime(self.cells.time_us(this.place)):%F %T} UTC are taken for"
-                " repeats, as the first ones' values are not at hand; if they are new, set the logger's clock"
             )
 
     def _mind_absence(self, this: OpenRound) -> None:
