@@ -12,7 +12,13 @@ from harness import wire
 from oddspan.net.admission import PROTOCOL_VERSION
 
 RECORDS = {int(path.stem): json.loads(path.read_text()) for path in wire.RECORDS.glob("*.json")}
-DROPPED = {}
+_MOVES = "gaps_ms", "clock_ms", "leap", "behind_ms", "lag", "newly_booked"
+DROPPED = {
+    (2, "checkpoint"): [
+        ("panel", "newly_shelved"),
+        *(("panel", "tracker", "schedule", each) for each in _MOVES),
+    ]
+}
 """By version and message, the fields that the next version has dropped on purpose."""
 
 

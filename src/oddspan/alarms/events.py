@@ -86,6 +86,11 @@ class Rise(NamedTuple):
     excursion: StoredExcursion | None = None
 
 
+class TimeShift(NamedTuple):
+    back_ms: int = 0
+    """How far earlier releases had moved a shelf back with the rounds' times."""
+
+
 class Shelf(NamedTuple):
     """It ends with the first round or `ClockNote` from `until_ms` on, or else with `until_round`."""
 
@@ -93,8 +98,7 @@ class Shelf(NamedTuple):
     until_round: int
     until_ms: int | None
     """The first release had none."""
-    shift: tuple[int] = (0,)
-    """How far earlier releases had moved it back with the rounds' times."""
+    shift: TimeShift = TimeShift()
 
 
 class StoredAction(NamedTuple):

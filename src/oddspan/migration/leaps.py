@@ -6,7 +6,7 @@ back: the end moves back with it.
 
 from typing import NamedTuple
 
-from oddspan.alarms.events import Shelf
+from oddspan.alarms.events import Shelf, TimeShift
 from oddspan.alarms.works import Booking
 
 
@@ -24,7 +24,8 @@ class Leap(NamedTuple):
 def shelf_after(shelf: Shelf, leap: Leap) -> Shelf:
     if shelf.until_ms is None:
         return shelf
-    return shelf._replace(until_ms=shelf.until_ms - leap.back_ms, shift=(shelf.shift[0] + leap.back_ms,))
+    shift = TimeShift(shelf.shift.back_ms + leap.back_ms)
+    return shelf._replace(until_ms=shelf.until_ms - leap.back_ms, shift=shift)
 
 
 def booking_after(booking: Booking, leap: Leap, step_ms: float) -> Booking:
