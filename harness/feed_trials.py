@@ -26,6 +26,8 @@ from oddspan.log.values import values_of
 from oddspan.site.load import load_site
 
 RECORDS = 36
+SHOWING = 5
+"""Three records pin a decimal mark, and a gauge may fail in some."""
 SPRING_S = datetime(2027, 3, 25, 8, tzinfo=UTC).timestamp()
 AUTUMN_S = datetime(2027, 10, 30, 22, tzinfo=UTC).timestamp()
 PER_UNIT = 1000
@@ -102,10 +104,10 @@ class Trial:
             self.bench.save()
 
     def _values(self, logger, record):
-        """No two are alike. The first shows its logger's decimal mark, and all do if it may be forgotten."""
+        """No two are alike. The first few show their logger's decimal mark, and all do if it may be lost."""
         steps = {name: 600_000 + 200 * record + self._draw.randrange(200) for name in logger.sensors}
         return {
-            name: (each + 600_000 * (record == 0 or self._loses_folder)) / PER_UNIT
+            name: (each + 600_000 * (record < SHOWING or self._loses_folder)) / PER_UNIT
             for name, each in steps.items()
         }
 

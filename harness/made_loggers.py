@@ -114,8 +114,8 @@ class FileLogger:
         path, number = self._path, self._files + 1
         if self._place == "drops" or self._unwritten or self._is_new or not path.exists():
             return
-        # Until the feed has seen a record under this name, it only warns of a copy that is called so.
-        if self._rotation == "numbered" and not self.is_seen:
+        # Until the feed has seen a record under this name, it only warns of such a copy.
+        if self._rotation in ("numbered", "olddir", "link") and not self.is_seen:
             return
         self._files, self._is_new = number, True
         copy = path.with_name(

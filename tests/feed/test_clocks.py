@@ -7,7 +7,6 @@ from zoneinfo import ZoneInfo
 import pytest
 
 from harness.feeds import Logger, append, readings, wired_site
-from harness.known import known_issue, symptom
 from oddspan.log.decision import ranges
 from oddspan.site.load import load_site
 
@@ -453,14 +452,16 @@ def test_a_line_that_is_joined_to_a_cut_unix_time_is_held_and_not_misdated(begin
             bench.run(30)
     bench.run(400)
     assert [readings(each) for each in bench.verdicts() if each.covered] == [*map(logger.values, (0, 3))]
-    assert "is a cut time" in bench.warning
+    assert "may be a cut time" in bench.warning
 
 
-def test_milliseconds_that_look_like_a_cut_time_are_read_beside_a_file_in_seconds(begin, path):
+def test_milliseconds_that_look_like_a_cut_time_are_held_until_their_unit_is_stated(begin, path, tmp_path):
     bench, logger = begin(path.parent, at=1, start_s=1_801_801_000)
     append(path, logger.header + in_unix_time(logger, 0, 10))
     bench.run(15)
     append(path.with_name("next.csv"), logger.header + in_unix_time(logger, 1, 13))
+    assert bench.run(30) == [] and 'set time_format = "ms"' in bench.warning
+    bench.revise(wired_site(tmp_path / "revised", more='[readings]\ntime_format = "ms"'))
     assert [readings(each) for each in bench.run(30)] == [logger.values(1)]
 
 
@@ -471,10 +472,8 @@ def test_a_file_may_go_on_in_a_finer_unit_of_unix_time(begin, path, digits):
     assert [readings(each) for each in bench.run(30)] == [logger.values(0), logger.values(1)]
 
 
-@known_issue("no earlier record shows how many digits the file's times have")
 def test_a_file_s_first_record_is_not_misdated_by_a_cut_unix_time(begin, path):
     bench, logger = begin(at=1)
     append(path, logger.header + in_unix_time(logger, 0, 10)[:9] + in_unix_time(logger, 1, 10))
     times_s = {each.time_ms / 1000 for each in bench.run(30) if each.covered}
-    with symptom():
-        assert times_s <= {logger.start_s + 30}
+    assert times_s <= {logger.start_s + 30}

@@ -3,15 +3,17 @@
 import os
 import random
 import shutil
+from contextlib import closing
 from unittest.mock import Mock
 
 import pytest
 
-from harness.feeds import append, readings
-from harness.known import cases, known_issue, symptom
+from harness.feeds import append, readings, wired_site
 from oddspan.feed import files
-from oddspan.feed.sources import FeedOptions
+from oddspan.feed.sources import FeedOptions, Wiring
 from oddspan.feed.spool import FeedSpool, Layer
+
+WHOLE = '[readings]\nuneven_rows = "whole"'
 
 
 def assert_all_judged(bench, logger, count):
@@ -124,16 +126,20 @@ def test_dropped_files_may_overlap_and_come_in_any_order(begin, path, monkeypatc
     assert "photo.jpg is not read" in bench.warning and "part" not in bench.warning
 
 
-@pytest.mark.parametrize(("cut", "whole"), [(1, 3), (2, 2)])
-def test_a_dropped_file_s_unended_line_counts_if_the_reader_finds_it_whole(
-    begin, path, monkeypatch, cut, whole
+@pytest.mark.parametrize("more", ["", WHOLE])
+def test_an_unended_line_is_held_until_its_source_declares_whole_files(
+    begin, path, tmp_path, monkeypatch, more
 ):
-    bench, logger = begin(path.parent, at=3)
-    path.write_text(logger.header + logger.lines(range(3))[:-cut])
+    bench, logger = begin(path.parent, at=3, more=more)
+    path.write_text(logger.header + logger.lines(range(3))[:-1])
     assert len(bench.run()) == 2
     monkeypatch.setattr(files, "SETTLED_S", 0)
-    assert_all_judged(bench, logger, whole)
-    assert ("row 4: the last line has no line end" in bench.warning) == (whole == 2)
+    assert_all_judged(bench, logger, 2)
+    assert "row 4: the last line has no line end" in bench.warning and "whole_files = true" in bench.warning
+    declared = f'[sources.drop]\npaths = "{path.parent}/*"\nwhole_files = true'
+    bench.revise(wired_site(tmp_path / "revised", more=declared))
+    assert_all_judged(bench, logger, 3)
+    assert not bench.warning
 
 
 def test_lines_are_kept_though_their_file_goes_before_any_station_is_up(begin, path):
@@ -146,11 +152,7 @@ def test_lines_are_kept_though_their_file_goes_before_any_station_is_up(begin, p
     assert "pier.csv: No such file" in bench.warning
 
 
-WHOLE = '[readings]\nuneven_rows = "whole"'
-TAKEN_AS_WHOLE = known_issue("a line that rests without its end looks like a finished file's last")
-
-
-@pytest.mark.parametrize("more", cases(["", WHOLE], TAKEN_AS_WHOLE, WHOLE), ids=["by default", "whole"])
+@pytest.mark.parametrize("more", ["", WHOLE], ids=["by default", "whole"])
 @pytest.mark.parametrize("cuts", [[2], [6], [30, 11, 3]], ids=str)
 def test_a_line_that_a_folder_s_logger_ends_much_later_counts_only_then(begin, path, monkeypatch, cuts, more):
     monkeypatch.setattr(files, "SETTLED_S", 0)
@@ -163,28 +165,17 @@ def test_a_line_that_a_folder_s_logger_ends_much_later_counts_only_then(begin, p
         bench.restart()
         append(path, text[path.stat().st_size : len(text) - cut])
     bench.run()
-    with symptom():
-        assert readings(bench.verdicts()[2]) == logger.values(2)
+    assert readings(bench.verdicts()[2]) == logger.values(2)
     assert_all_judged(bench, logger, 3)
     assert not bench.warning
-
-
-def test_a_grown_file_s_unended_line_counts_if_the_site_says_that_it_is_whole(begin, path, monkeypatch):
-    monkeypatch.setattr(files, "SETTLED_S", 0)
-    bench, logger = begin(path.parent, at=1, more=WHOLE)
-    append(path, logger.header + logger.lines([0]))
-    os.utime(path, (earlier_s := path.stat().st_mtime - 60, earlier_s))
-    bench.run()
-    append(path, f"{logger.stamp(1)}{',60' * 8}")
-    assert [*map(readings, bench.run())] == [[60] * 8]
 
 
 def layers_read(tmp_path, fed, temperatures):
     """By name, as what each file is taken in."""
     spool = FeedSpool(tmp_path)
-    for source in files.file_sources(FeedOptions((str(fed),), (str(temperatures),)), spool, Mock()):
-        source.poll()
-        source.close()
+    wiring = Wiring(FeedOptions((str(fed),), (str(temperatures),)), (), tmp_path)
+    with closing(files.FileSources(wiring, spool, Mock())) as sources:
+        sources.poll()
     found = {
         (os.path.basename(x), layer) for x, layer in spool.db.execute("SELECT origin, layer FROM pieces")
     }
@@ -208,10 +199,3 @@ def test_a_link_s_earlier_temperatures_are_no_readings_though_named_only_by_thei
         append(path.with_name(name), TABLE)
     (link := tmp_path / "warm.csv").symlink_to(path.with_name(name))
     assert layers_read(tmp_path, path.parent, link) == {("warm.csv", Layer.TEMPERATURES)}
-
-
-def test_a_dropped_file_s_unended_line_counts_if_the_site_says_that_it_is_whole(begin, path, monkeypatch):
-    monkeypatch.setattr(files, "SETTLED_S", 0)
-    bench, logger = begin(path.parent, at=1, more='[readings]\nuneven_rows = "whole"')
-    path.write_text(f"{logger.header}{logger.lines([0])}{logger.stamp(1)}{',60' * 8}")
-    assert [*map(readings, bench.run())] == [logger.values(0), [60] * 8]

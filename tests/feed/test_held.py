@@ -7,7 +7,7 @@ import pytest
 
 from harness.feeds import Bench, append, readings, wired_site
 from harness.processes import oddspan
-from oddspan.feed import live, notices
+from oddspan.feed import meanings, notices
 
 TIME = "2027-03-25T08:00:00Z"
 RECORDS = [json.dumps({"sensor": f"H{n}", "value": 600 + n, "time": TIME}) for n in range(1, 9)]
@@ -21,8 +21,8 @@ PAIRS = ", ".join(f'"H{n}": {600 + n}' for n in range(1, 9))
         (f"[{','.join(RECORDS)}, " + '{"sensor": "H1", "value": 1}]', "has no time"),
         ("\n".join(RECORDS), ""),
         ("\n".join([*RECORDS[:4], '{"sensor": "H1", "val', *RECORDS[4:]]), "is not JSON"),
-        (f'{{"time": "{TIME}", {PAIRS}, "meta": {{"rssi": -70}}}}', "nested values are not read"),
-        ("\n".join(["H1,601,unset", *(f"H{n},{600 + n},{TIME}" for n in range(1, 9))]), "'H1,601,unset'"),
+        (f'{{"time": "{TIME}", {PAIRS}, "meta": {{"rssi": -70}}}}', "'meta.rssi' is not in sensors.csv"),
+        ("\n".join(["H1,601,unset", *(f"H{n},{600 + n},{TIME}" for n in range(1, 9))]), "the time 'unset'"),
     ],
     ids=range(5),
 )
@@ -45,16 +45,16 @@ def test_a_failed_gauge_s_word_in_json_costs_only_its_reading(begin, path, word)
 
 def test_no_depth_of_json_ends_the_feed(begin, path):
     bench, _ = begin(path.parent)
-    bench.hear(*(("H1", f'{{"time": "{TIME}", "value": {"[" * n}{"]" * n}}}') for n in range(850, 1010)))
+    bench.hear(*(("H1", f'{{"time": "{TIME}", "value": {"[" * n}1{"]" * n}}}') for n in range(850, 1010)))
     bench.hear(("all", "\n".join(RECORDS).join("[]").replace("\n", ",")))
     assert [readings(each) for each in bench.run()] == [VALUES] and bench.warning.endswith("revised: 160")
 
 
 def test_an_error_that_nobody_foresaw_holds_only_its_line(begin, path, monkeypatch):
     bench, logger = begin(at=3)
-    read = live.read_stamps
+    read = meanings.as_us
     with monkeypatch.context() as patch:
-        patch.setattr(live, "read_stamps", lambda x, *rest: 1 / 0 if logger.stamp(1) in x else read(x, *rest))
+        patch.setattr(meanings, "as_us", lambda x: 1 / 0 if x.isoformat() == logger.stamp(1) else read(x))
         append(path, logger.header + logger.lines(range(3)))
         assert [each.covered for each in bench.run(15)] == [8, 0, 8] and "ZeroDivisionError" in bench.warning
     bench.restart()
@@ -101,7 +101,9 @@ def test_a_toa5_field_that_is_nearly_a_sensor_s_name_is_named(begin, path):
     bench, logger = begin()
     fields = ",".join(logger.names).replace("H8", "H8_Avg")
     append(path, f"TOA5,Pier\nTIMESTAMP,{fields}\nTS{',ue' * 8}\n{',Smp' * 8}\n{logger.lines([0])}")
-    assert [each.covered for each in bench.run(15)] == [7] and "'H8_Avg' feeds no sensor" in bench.warning
+    assert [each.covered for each in bench.run(15)] == [
+        7
+    ] and "'H8_Avg' is not in sensors.csv" in bench.warning
 
 
 def test_a_cause_outlasts_the_hour_until_from_passes_its_lines_over(begin, path, monkeypatch):

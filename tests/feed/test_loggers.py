@@ -8,8 +8,6 @@ from zoneinfo import ZoneInfo
 import pytest
 
 from harness.feeds import append, readings, wired_site
-from harness.known import known_issue, symptom
-from oddspan.feed.spool import Habits
 
 NORTH, SOUTH = ["H1", "H2", "H3", "H4"], ["H5", "H6", "H7", "H8"]
 TIME = "2027-03-25T08:00:00Z"
@@ -171,7 +169,7 @@ def test_a_logger_that_changes_a_whole_channel_s_unit_is_held_until_the_site_doe
 
 def test_a_long_file_keeps_the_order_of_dates_that_0_4_0_had_learnt(begin, path):
     bench, _ = begin(start_s=datetime(2027, 4, 3, 8, tzinfo=UTC).timestamp())
-    bench.spool.state.habits = {zlib.crc32(b"time,sensor,value"): Habits(date_order="dmy")}
+    bench.spool.state.habits = {zlib.crc32(b"time,sensor,value"): {"date_order": "dmy"}}
     append(path, long("03/04/2027 08:00:00", NORTH + SOUTH, "601"))
     assert [each.time_ms / 1000 for each in bench.run()] == [bench.now_s]
 
@@ -212,10 +210,13 @@ def test_a_stated_decimal_comma_makes_no_thousands_where_commas_part_the_cells(b
         bench.hear(("south", f"time,H5\n{TIME},605.325\n"))
     else:
         append(path.with_name("south.csv"), (TOA5 if form == "toa5" else "time,H5\n") + f"{TIME},605.325\n")
-    assert readings(bench.run(15)[0]) == [601, 1234, 603, 1235] + [605] * (form == "toa5")
+    assert readings(bench.run(15)[0]) == [601, 603] + [605] * (form == "toa5")
+    append(path, "".join(f"{logger.stamp(n)};601,5;\n" for n in (-3, -2, -1)))
+    append(path.with_name("quoted.csv"), "".join(f'{logger.stamp(n)},"603,5",\n' for n in (-3, -2, -1)))
+    assert {1234, 1235} <= {x for each in bench.run(15) for x in readings(each)}
     if form != "toa5":
         assert "in '605.325' the point may mark thousands" in bench.warning
-        line = f"{logger.stamp(1)},606.25\n"
+        line = "".join(f"{logger.stamp(n)},606.25\n" for n in (1, 2, 3))
         if form == "message":
             bench.hear(("south", f"time,H5\n{line}"))
         else:
@@ -231,22 +232,24 @@ def test_a_stated_decimal_comma_counts_for_a_logger_that_has_every_sensor(begin,
 
 
 def test_a_logger_that_shows_the_stated_decimal_comma_has_it_in_earlier_and_later_lines(begin, path):
-    bench, logger = begin(path.parent, at=4, more=COMMA)
-    for n, cell in enumerate(["1.001", '"999,25"', "998", "1.002"]):
+    bench, logger = begin(path.parent, at=6, more=COMMA)
+    for n, cell in enumerate(["1.001", *['"999,25"'] * 3, "998", "1.002"]):
         append(path.with_name(f"de_{n}.csv"), f"time,H1\n{logger.stamp(n)},{cell}\n")
         bench.run(15)
         bench.restart()
     assert {x for each in bench.verdicts() for x in readings(each)} == {1001, 999, 998, 1002}
 
 
-@known_issue("a site has one set of settings for all its loggers")
-@pytest.mark.parametrize(("more", "decimals"), [(COMMA, 325), ('[readings]\nheadings = {3 = ""}', 3)])
-def test_a_setting_that_one_logger_needs_misreads_no_other(begin, path, more, decimals):
-    bench, _ = begin(more=more)
+@pytest.mark.parametrize(
+    ("more", "decimals", "first"), [(COMMA, 325, []), ('[readings]\nheadings = {3 = ""}', 3, [605])]
+)
+def test_a_setting_that_one_logger_needs_misreads_no_other(begin, path, tmp_path, more, decimals, first):
+    bench, _ = begin(path.parent, more=more)
     append(path, f"time\tH5\tH6\n{TIME}\t605.{decimals}\t606.{decimals}\n")
-    (verdict,) = bench.run(15)
-    with symptom():
-        assert readings(verdict) == [605, 606]
+    assert [x for each in bench.run(15) for x in readings(each)] == first and "kept" in bench.warning
+    declared = f'[sources.pier]\npaths = "{path}"\nseparator = "\\t"\ndecimal_mark = "."'
+    bench.revise(wired_site(tmp_path / "revised", more=f"{more}\n{declared}"))
+    assert readings(bench.run(15)[-1]) == [605, 606] and "kept" not in bench.warning
 
 
 def south(logger, records):
@@ -272,20 +275,19 @@ def test_records_above_another_logger_s_first_row_are_held_until_that_is_taken_o
     assert "first_row out" not in bench.warning
 
 
-@known_issue("a site has one set of settings for all its loggers")
 def test_one_logger_s_first_row_hides_no_records_of_another(begin, path):
-    bench, logger = begin(path.parent, at=5, more="[readings]\nfirst_row = 5")
+    own = f'[sources.pier]\npaths = "{path}"\nfirst_row = 5'
+    bench, logger = begin(path.parent, at=5, more=own)
     append(path, f"time,H1\n,ue\nfactor,2.1\nohms,120\n{logger.stamp(5)},605\n")
     append(path.with_name("tower.csv"), f"time,H5,H6\n{south(logger, range(6))}")
-    found = {x for each in bench.run(15) for x in readings(each)}
-    with symptom():
-        assert found == {*range(600, 606)}
+    assert {x for each in bench.run(15) for x in readings(each)} == {*range(600, 606)}
+    assert "kept" not in bench.warning
 
 
 @pytest.mark.parametrize("sensors", [4, 8])
 @pytest.mark.parametrize("checks", [[0], [0, 5000]], ids=str)
 def test_dated_checks_above_first_row_are_not_judged(begin, path, checks, sensors):
-    bench, logger = begin(at=2, more=f"[readings]\nfirst_row = {len(checks) + 2}")
+    bench, logger = begin(path.parent, at=2, more=f"[readings]\nfirst_row = {len(checks) + 2}")
     append(path, f"time,{','.join((NORTH + SOUTH)[:sensors])}\n")
     for n, value in *enumerate(checks), (2, 600):
         append(path, f"{logger.stamp(n)}{f',{value}' * sensors}\n")

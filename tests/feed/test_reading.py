@@ -275,7 +275,7 @@ def test_a_message_may_bring_its_temperature(begin, path, form):
         (b"\xff\x00\n\x80\n\x01", "bridge/H1"),
         (f"H9,900,{TIME}", "sensor 'H9' is not in sensors.csv"),
         ('{"value": 900, "time": 12}', "a live record needs its date and time"),
-        (f"H9,900,{TIME}\nEND", "'END' is not in the form"),
+        (f"H9,900,{TIME}\nEND", "this record has no time"),
         (f"{TIME},H1,900", "is not in the form H1,601.2,"),
     ],
     ids=range(10),

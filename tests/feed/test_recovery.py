@@ -823,15 +823,13 @@ def test_an_old_range_blanks_no_reading_that_came_before_its_round_s_revision(be
     assert (readings(verdict), verdict.no_reading) == ([*logger.values(1)[:6], 900], [(6, 7)])
 
 
-@known_issue("nothing tells a new gauge's column from a spare channel's")
 def test_the_only_logger_s_new_column_is_judged_once_its_sensor_is_added(begin, path, tmp_path):
     bench, logger = begin()
     append(path, f"{logger.header.strip()},Tower\n{logger.lines([0]).strip()},900\n")
     assert saved(bench)[0].covered == 8
     bench.revise(edited(wired_site(tmp_path / "revised", 9), "H9", "Tower"), dated=True)
     verdicts = saved(bench)
-    with symptom():
-        assert verdicts
+    assert verdicts
 
 
 def test_catching_up_on_the_gauges_does_not_go_through_a_whole_long_history(begin, path, monkeypatch):

@@ -9,7 +9,6 @@ import shutil
 import pytest
 
 from harness.feeds import append, readings
-from harness.known import known_issue, symptom
 from oddspan.feed import files
 
 
@@ -254,7 +253,8 @@ def test_a_numbered_copy_of_the_temperatures_in_a_fed_folder_gives_no_readings(b
     bench.run()
     warmth.rename(path.with_name("air-1.csv"))
     append(warmth, logger.header)
-    assert bench.run(15) == [] and "air-1.csv is not read" in bench.warning
+    append(path.with_name("air-2.csv"), f"{logger.header}{logger.stamp(0)}{',21' * 8}\n")
+    assert bench.run(15) == []
 
 
 @pytest.mark.parametrize("rotate", [shutil.move, shutil.copy])
@@ -304,11 +304,9 @@ def test_a_subfolder_s_logger_that_was_never_seen_either_gives_no_copy(begin, pa
     assert len(beside_an_unseen_logger(begin, path, has_next_file=True)) == 2
 
 
-@known_issue("only a namesake tells another logger's subfolder from that of an unseen first file")
 def test_a_subfolder_s_logger_that_shows_only_a_rotated_file_gives_no_copy(begin, path):
     judged = beside_an_unseen_logger(begin, path, has_next_file=False)
-    with symptom():
-        assert len(judged) == 2
+    assert len(judged) == 2
 
 
 @pytest.mark.parametrize("other", ["deck.csv", "pier2.csv", "span2/pier.csv"])
@@ -574,3 +572,26 @@ def test_a_header_counts_though_it_follows_a_line_that_was_cut_within_a_name(beg
         append(path, text)
         bench.run(20)
     assert [readings(each) for each in bench.verdicts()] == [logger.values(0)[:4], logger.values(1)]
+
+
+def test_a_first_file_that_was_rotated_elsewhere_unseen_is_read_once_its_glob_is_given(begin, path):
+    bench, logger = begin(at=2)
+    bench.run()
+    append(path, logger.header + logger.lines([0]))
+    moving("old/pier.csv.{}")(path, 1)
+    append(path, logger.header + logger.lines([1]))
+    assert [*map(readings, bench.run(20))] == [logger.values(1)]
+    glob = f"{path.parent}/old/pier.csv.[0-9]*"
+    assert f"give the feed '{glob}' too" in bench.warning
+    bench.restart(readings=(str(path), glob))
+    assert [*map(readings, bench.run(20))] == [logger.values(0)]
+
+
+def test_the_copies_that_lie_beside_a_file_at_first_are_not_read(begin, path):
+    bench, logger = begin(at=2)
+    append(path.with_name("pier.csv.1"), logger.header + logger.lines([0]))
+    append(path, logger.header + logger.lines([1]))
+    bench.run()
+    path.with_name("pier.csv.1").rename(path.with_name("pier.csv.2"))
+    bench.restart()
+    assert_all_judged(bench, logger, [1])

@@ -56,5 +56,5 @@ def test_a_line_that_36f3acb1_held_in_a_fed_folder_is_decided_by_a_later_one(tmp
         db.execute("INSERT INTO pieces VALUES (1, 0, 'in/first.csv', 7, 2, ?, 1, NULL)", (lines[1].encode(),))
     with closing(Bench(tmp_path / "feed", site, folder, now_s=logger.start_s + 30)) as bench:
         assert bench.run() == [] and "decimal_mark" in bench.warning
-        (folder / "second.csv").write_text(lines[0] + lines[2])
+        (folder / "second.csv").write_text(lines[0] + lines[2] + lines[2].replace(":30", ":31"))
         assert [readings(each) for each in bench.run(30)] == [[600, 601], [602, 603]]

@@ -190,7 +190,8 @@ def up(
         list[str] | None,
         typer.Option(
             metavar="SOURCE",
-            help="Live readings: a growing file, a folder, or mqtt://HOST/TOPIC. Repeat this for several.",
+            help="Live readings: a growing file, a folder, or mqtt://HOST/TOPIC. Repeat this for several."
+            " Those that site.toml declares need no option.",
         ),
     ] = None,
     temperatures: Temperatures = None,
@@ -201,17 +202,24 @@ def up(
     """Play a site on a local cluster by the wall clock, and serve its rounds until stopped."""
     from oddspan.feed.sources import FeedOptions
     from oddspan.launch.up import UpOptions
+    from oddspan.site.load import load_settings
 
-    if rewind and (feed or from_record is None):
+    declared = load_settings(site).sources
+    if rewind and (feed or declared or from_record is None):
         raise UserError("--rewind goes with --from, for a readings file")
     fed = None
-    if feed:
+    if feed or declared:
         if hosts or seed or speed != 1:
             raise UserError("--feed plays no mesh, so it takes no --hosts, --seed or --speed")
         fed = FeedOptions(
-            tuple(feed), tuple(temperatures or ()), from_record, password_file, ca_file, client_certificate
+            tuple(feed or ()),
+            tuple(temperatures or ()),
+            from_record,
+            password_file,
+            ca_file,
+            client_certificate,
         )
-        fed.check()
+        fed.check(declared)
     elif temperatures or password_file or ca_file or client_certificate:
         raise UserError("--temperatures, --password-file, --ca-file and --client-certificate need --feed")
     options = UpOptions(

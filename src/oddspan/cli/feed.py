@@ -1,5 +1,6 @@
 """`oddspan feed`."""
 
+from pathlib import Path
 from typing import Annotated
 
 import typer
@@ -17,15 +18,16 @@ from oddspan.cli.cluster import (
 
 
 def feed(
+    cluster_file: ClusterFile,
     sources: Annotated[
-        list[str],
+        list[str] | None,
         typer.Argument(
-            metavar="SOURCE...",
-            help="A growing file, a folder of files, or mqtt://HOST/TOPIC; mqtts:// is with TLS.",
+            metavar="[SOURCE]...",
+            help="Beside those that site.toml declares: a growing file, a folder of files, a glob, or"
+            " mqtt://HOST/TOPIC; mqtts:// is with TLS.",
             show_default=False,
         ),
-    ],
-    cluster_file: ClusterFile,
+    ] = None,
     temperatures: Temperatures = None,
     since: Annotated[
         str | None, typer.Option("--from", metavar="TIME", help="Pass over the records before this time.")
@@ -42,12 +44,13 @@ def feed(
     from oddspan.feed.process import run_feed
     from oddspan.feed.sources import FeedOptions
     from oddspan.net.config import load_cluster
+    from oddspan.site.load import load_settings
 
     cluster = load_cluster(cluster_file, site=site, keys=keys)
     if cluster.gateways != 1:
         raise UserError(f"{cluster_file} needs gateways = 1, as one feed reads all of a site's sources")
     options = FeedOptions(
-        tuple(sources), tuple(temperatures or ()), since, password_file, ca_file, client_certificate
+        tuple(sources or ()), tuple(temperatures or ()), since, password_file, ca_file, client_certificate
     )
-    options.check()
+    options.check(load_settings(Path(cluster.site)).sources)
     run_feed(cluster, data or cluster.folder(cluster.peer_name(0)), options)

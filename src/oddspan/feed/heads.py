@@ -1,29 +1,35 @@
-"""Which head a line of a file lies under.
+"""Which head a line of a table lies under.
 
 A piece has no head of its own, so the first lines of each table are kept as its *opening*. One begins with
-each new file, and wherever a line looks like a header. That is only a guess, so it decides nothing: an
-opening counts if it has a header, and otherwise its lines lie under the head before. That is asked anew
-under each revision.
+each new file, and at each further header. A logger may write no header after a rotation, so an opening that
+begins with records lies under the head before. All this is asked anew of held lines.
 """
 
 import re
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
+from itertools import takewhile
 from typing import Final, NamedTuple
 
-from oddspan.feed.live import A_STAMP, LiveLayout, LiveSource, cause_of, lines_of
-from oddspan.feed.spool import FILE_ROWS, FeedSpool, Piece
-from oddspan.site.formats.columns import header_rank, role
-from oddspan.site.formats.sheet import SEPARATORS
-from oddspan.site.formats.text import logger_format, of_a_record, split_row
-from oddspan.site.settings import ReadingsSettings
+from oddspan.errors import UserError
+from oddspan.feed.layout import ColumnLayout, Header
+from oddspan.feed.pins import Pins
+from oddspan.feed.propose import A_STAMP, ProposedForm
+from oddspan.feed.rosters import LiveRoster
+from oddspan.feed.spool import FILE_ROWS, MESSAGE, FeedSpool, Piece
+from oddspan.feed.text import lines_of
+from oddspan.site.formats.columns import role, sensor_and_unit
+from oddspan.site.formats.logger_file import logger_of
+from oddspan.site.formats.numerals import is_number
+from oddspan.site.formats.text import of_a_record, split_row
+from oddspan.site.settings import Declaration, how_to_set
 
 OPENING_LINES: Final = 200
 OPENING_CHARS: Final = 1 << 17
-"""An opening ends with either, once it has the lines that the site's `first_row` asks for, and ten more."""
-KEPT_HEADS: Final = 256
+"""An opening ends with either, once it has the lines that `first_row` asks for, and ten more."""
 LIKE_A_RECORD: Final = re.compile(r"\d:\d\d|\d{8}|^\W*\d|[,;\t|] *-?\d[\d.]*\s*$")
-_OF_A_HEADER: Final = re.compile(r"time|date|stamp|epoch|\bts?\b", re.IGNORECASE)
+_A_TITLE: Final = re.compile(r"\W*(TOA5|TOACI1|TOB\d)\b")
 _OF_A_CUT: Final = re.compile(r"[\0\x1a]|(^|[,;\t])\W*\d")
+_ABOVE: Final = "this line lies above first_row, which may be meant for another logger; take first_row out"
 _TIDY: Final = f"""
 DELETE FROM openings WHERE rowid NOT IN (
     SELECT own.rowid FROM (SELECT stream, row FROM cursors UNION SELECT stream, row FROM pieces) AS unread
@@ -33,55 +39,64 @@ DELETE FROM openings WHERE rowid NOT IN (
 )"""
 
 
-class HeadedLines(NamedTuple):
-    """Lines, from the `row` on, under the head with which the `opening` begins."""
+class Head(NamedTuple):
+    layout: ColumnLayout
+    lines: Sequence[str]
+    """Those above its first record."""
+    header: str
+    """Its line, if it has one."""
+    hidden: dict[int, str]
+    """By index, those of its lines that may be records, each with the words for that."""
+    records: Sequence[str]
+    """Its first."""
 
-    opening: tuple[str, ...]
-    start: int | None
-    """The opening's row. None if the head is from before these lines' own opening."""
-    lines: list[str]
-    row: int
-    made: bool = False
-    """Its head is that of `messages.py`, to which no setting of a file's layout applies."""
-    starts: tuple[int, ...] = ()
-    """Of made lines, the row with which each message begins."""
+    def cells(self, line: str) -> list[str]:
+        separator = self.layout.declared.separator
+        return split_row([line], separator)[0] if '"' in line else line.rstrip("\r\n").split(separator)
+
+    def is_dated(self, cells: Sequence[str]) -> bool:
+        return any(A_STAMP.search(cells[n]) for n in self.layout.clock if n < len(cells))
+
+
+class Opening(NamedTuple):
+    """What holds for the lines from some row on."""
+
+    head: Head | str
+    """Or else why there is none."""
+    start: int
+    """The row of its opening."""
+    first: int
+    """The row of its first record."""
+    stop: int | None
+    """The row of the next opening."""
 
 
 class Heads:
-    """Under one roster. `earlier` gives those of the rosters before it."""
+    """Under one history."""
 
-    def __init__(
-        self, spool: FeedSpool, layouts: Sequence[LiveLayout], earlier: Callable[[], Iterable["Heads"]]
-    ) -> None:
-        self._earlier = earlier
-        self._db, self.layouts = spool.db, layouts
-        self._least_lines = 10 + max(max(x.stated.first_row or 0, x.stated.header_row or 0) for x in layouts)
-        self._sources: dict[object, tuple[tuple[str, ...], LiveSource]] = {}
+    def __init__(self, spool: FeedSpool, pins: Pins, roster: LiveRoster) -> None:
+        self._db, self._pins, self._roster = spool.db, pins, roster
+        own = roster.site.settings.readings
+        every = own, own.of_temperatures, *(each.stated for each in roster.site.settings.sources)
+        self._least_lines = 10 + max(each.first_row or each.header_row or 0 for each in every)
 
     def tidy(self) -> None:
         self._db.execute(_TIDY)
 
-    def tables(self, piece: Piece, lines: list[str]) -> Iterator[HeadedLines]:
-        row, stop = piece.row, piece.row + len(lines)
-        if row % FILE_ROWS == 1:
-            self._begin(piece, row)
-        while row < stop:
-            table, start = self._under_head(piece, lines[row - piece.row :], row)
-            if (index := self._next_head(piece, table, start)) is not None:
-                self._begin(piece, row + index)
-                if index == 0:
-                    continue
-            sql = "SELECT min(row) FROM openings WHERE stream = ? AND row > ?"
-            end = min(self._db.execute(sql, (piece.stream, row)).fetchone()[0] or stop, stop)
-            yield table._replace(lines=table.lines[: end - row])
-            row = end
-
-    def _begin(self, piece: Piece, row: int) -> None:
-        earlier = "".join(self._under_head(piece, [], row - 1)[0].opening)
+    def begin(self, piece: Piece, row: int, lines: list[str], before: Opening | None = None) -> Opening:
+        """An opening, with the lines from that row on."""
+        if piece.stream == MESSAGE:
+            earlier = before.head if before else ""
+            return self._span(piece, row, lines[:OPENING_LINES], earlier, None)[0]
+        earlier = "".join(self._at(piece, row - 1, [])[1])
         self._db.execute("INSERT OR IGNORE INTO openings VALUES (?, ?, '', ?)", (piece.stream, row, earlier))
+        return self.at(piece, row, lines)
 
-    def _under_head(self, piece: Piece, lines: list[str], row: int) -> tuple[HeadedLines, int]:
-        """With the row of the last opening above the lines, which takes any of them that it has room for."""
+    def at(self, piece: Piece, row: int, lines: list[str]) -> Opening:
+        return self._at(piece, row, lines)[0]
+
+    def _at(self, piece: Piece, row: int, lines: list[str]) -> tuple[Opening, list[str]]:
+        """With the opening that has its head. The last opening takes any lines that it has room for."""
         sql = (
             "SELECT row, text, earlier FROM openings WHERE stream = ? AND row <= ? ORDER BY row DESC LIMIT 1"
         )
@@ -90,156 +105,146 @@ class Heads:
         opening, size = lines_of(text), len(text)
         for line in lines[start + len(opening) - row :] if start + len(opening) >= row else ():
             is_full = len(opening) >= OPENING_LINES or size >= OPENING_CHARS
-            if (is_full and len(opening) >= self._least_lines) or line[-1] not in "\r\n":
+            if (is_full and len(opening) >= self._least_lines) or line[-1:] not in "\r\n":
                 break
             opening.append(line)
             size += len(line)
         if size > len(text):
             stored = piece.stream, start, "".join(opening), earlier
             self._db.execute("REPLACE INTO openings VALUES (?, ?, ?, ?)", stored)
-        before = HeadedLines(tuple(lines_of(earlier)), None, lines, row)
-        if earlier and opening:
-            opening[0] = self._uncut(piece, before, opening[0])
-        if earlier and not self._has_head(piece, before, opening):
-            return before, start
-        return HeadedLines(tuple(opening), start, lines, row), start
+        sql = "SELECT min(row) FROM openings WHERE stream = ? AND row > ?"
+        (stop,) = self._db.execute(sql, (piece.stream, row)).fetchone()
+        before = self._head(piece, lines_of(earlier), True) if earlier else ""
+        span, own = self._span(piece, start, opening[: stop and stop - start], before, stop)
+        return span, lines_of(earlier) if own is None else own
 
-    def _uncut(self, piece: Piece, before: HeadedLines, line: str) -> str:
-        """A logger that was stopped within a line writes its next header right behind the rest of that."""
-        if isinstance(source := self.any_source(piece, before), str):
-            return line
-        found = re.search(rf'("?){re.escape(source.own_header[0])}\1{re.escape(source.separator)}', line)
-        if not (found and source.own_header[0] and _begins_a_record(line[: found.start()], source, before)):
-            return line
-        return rest if self._names_sensors(piece, source.cells(rest := line[found.start() :])) else line
+    def _span(
+        self, piece: Piece, start: int, opening: list[str], before: Head | str, stop: int | None
+    ) -> tuple[Opening, list[str] | None]:
+        """With the opening, if that has a head of its own."""
+        if isinstance(before, Head) and opening:
+            opening = [_uncut(before, opening[0]), *opening[1:]]
+        if before and not self._has_head(before, opening):
+            return Opening(before, start, start, stop), None
+        head = self._head(piece, opening, start % FILE_ROWS == 1)
+        # Until there is a record, all lines may belong to a head that is half written.
+        above = takewhile(lambda line: not LIKE_A_RECORD.search(line), opening * (piece.stream != MESSAGE))
+        return Opening(
+            head, start, start + len([*above] if isinstance(head, str) else head.lines), stop
+        ), opening
 
-    def _has_head(self, piece: Piece, before: HeadedLines, opening: list[str]) -> bool:
-        """It has none if a record of the table before comes first, or after nothing but remarks."""
-        source = self.any_source(piece, before)
-        if logger_format(self.layouts[piece.layer].held(opening[:1])):
+    def _has_head(self, before: Head | str, opening: list[str]) -> bool:
+        """It has none if a record of the table before comes first, or is wider than its header."""
+        if isinstance(before, str):  # That head is handed on, as a revision may make it readable.
+            first = next(filter(str.strip, opening), "")
+            return bool(first) and (not A_STAMP.search(first) or self.is_header(None, first))
+        width = before.layout.width
+        for index, line in enumerate(opening):
+            if _A_TITLE.match(line):
+                return True
+            if self.is_header(before, line):
+                record = next(filter(A_STAMP.search, opening[index + 1 :]), "")
+                cells = before.cells(record)
+                return not (len(before.cells(line)) < len(cells) == width and before.is_dated(cells))
+            if len(cells := before.cells(line)) >= width and before.is_dated(cells):
+                break
+        return False
+
+    def is_header(self, head: Head | None, line: str) -> bool:
+        """Of a line that is no record. A remark has words with spaces, where a header has names."""
+        cells = [cell.strip().strip('"') for cell in re.split(r"[,;\t|]", line)]
+        if _A_TITLE.match(line) or (head and _uncut(head, line) != line):
             return True
-        if isinstance(source, str):  # That head must be handed on, as a revision may make it readable.
-            first = next(filter(LIKE_A_RECORD.search, opening), None)
-            goes_on = first is None or _shape(first) in map(
-                _shape, filter(A_STAMP.search, before.opening[1:])
-            )
-            return not goes_on or any(
-                self._is_header(piece, line, opening)
-                for line in opening[: opening.index(first) if first else None]
-            )
-        width = max(source.columns.read) + 1
-        for line in opening:
-            if _rearranges(source, line):
-                return True
-            if len(cells := source.cells(line)) >= width and source.is_dated(cells):
-                return False
-            is_alike = _is_alike(source, line, cells)
-            if not source.has_a_reading(line) and self._is_header(piece, line, opening, is_alike):
-                return True
-        return any(LIKE_A_RECORD.search(line) and len(source.cells(line)) < 2 for line in opening[1:])
+        if len(cells) < 2 or (head and head.layout.ignores(cells[0])):
+            return False
+        index, own = self._roster.index, head.layout.headings if head else []
+        clocks = {*filter(None, (own[n] for n in head.layout.clock))} if head else set()
+        clocks |= {x for x in cells if role(x) in ("time", "date") and not A_STAMP.search(x)}
+        if A_STAMP.search(line) and not any(each in line for each in clocks):
+            return False
+        known = {*own, *clocks, *(x for x in cells if role(x) in ("sensor", "value"))} - {""}
+        if sum(x in known or sensor_and_unit(x, index)[0] is not None for x in {*cells}) > 1:
+            return True
+        word = "".join(cells[head.layout.clock[0] :][:1]) if head else ""
+        if not (head and word) or " " in word.partition(" (")[0]:
+            return False
+        has_figures = index.get(head.layout.name_in(cells) or "") is not None or any(map(of_a_record, cells))
+        return word in clocks or (len({*cells}) == len(cells) and not has_figures)
 
-    def _is_header(self, piece: Piece, line: str, opening: list[str], is_alike: bool = False) -> bool:
-        """A header is as wide as the records below it, and has names where they have numbers.
+    def _head(self, piece: Piece, opening: list[str], is_top: bool) -> Head | str:
+        """Rows count from the opening's first line if that `is_top` of its file."""
+        try:
+            if declared := self._pins.declared(piece):
+                return self._declared_head(declared, opening, is_top)
+            pin = self._pins.of_table(piece, opening)
+            top = [*map(str.strip, opening)].index(pin.header) if pin.header else -1
+            return self._head_at(pin, opening, top, is_top)
+        except UserError as error:
+            return str(error)
 
-        If it `is_alike` the one before, its names may be numbers.
-        """
-        rows = {mark: split_row([line], mark)[0] for mark in SEPARATORS}
-        mark = max(rows, key=lambda each: (sum(map(of_a_record, rows[each])), len(rows[each])))
-        cells, below = rows[mark], opening[opening.index(line) + 1 :][:20]
-        records = [split_row([each], mark)[0] for each in below if LIKE_A_RECORD.search(each)]
-        widths = [max((n for n, cell in enumerate(row, 1) if cell.strip()), default=0) for row in records]
-        if self._names_sensors(piece, cells):
-            return 2 * len(cells) > min(widths, default=0)
-        has_names = is_alike or 2 * sum(map(of_a_record, cells)) < len(cells)
-        return len(cells) >= max(2, min(widths, default=0)) and has_names
+    def _declared_head(self, declared: Declaration, opening: list[str], is_top: bool) -> Head:
+        """Its header is in `header_row`, or else is the first line with the time's heading."""
+        stated, source = declared.stated, ProposedForm(declared, is_alone=True)
+        names = {
+            str(x).casefold()
+            for x in stated.time_column or ["TIMESTAMP" if declared.format == "toa5" else "time"]
+        }
+        rows = ({x.strip().casefold() for x in split_row([line], declared.separator)[0]} for line in opening)
+        top = next((n for n, cells in enumerate(rows) if names <= cells), None)
+        if stated.header_row and (is_top or top is None):
+            top = stated.header_row - 1 if is_top else 0
+        elif top is None and stated.headings and not declared.header:
+            top = 0
+        if top is None and declared.header and not any(self.is_header(None, x) for x in opening[:1]):
+            top = -1
+        if top is None or top >= len(opening):
+            raise UserError(f"no line is headed {min(names)!r}; {how_to_set('time_column', 'separator')}")
+        return self._head_at(source, opening, top, is_top)
 
-    def _names_sensors(self, piece: Piece, cells: list[str]) -> bool:
-        return header_rank(cells, self.layouts[piece.layer].sensors, ReadingsSettings())[:1] == (True,)
+    def _head_at(self, source: ProposedForm, opening: list[str], top: int, is_top: bool) -> Head:
+        declared, stated = source.declared, source.declared.stated
 
-    def _next_head(self, piece: Piece, table: HeadedLines, start: int) -> int | None:
-        """Where another head may begin, as when a logger got a new program and wrote on in the same file."""
-        source, words = self.any_source(piece, table), list[str]()
-        if isinstance(source, str):  # Until there is a record, all lines may belong to one head.
-            records = (n for n, line in enumerate(table.opening, 1) if LIKE_A_RECORD.search(line))
-            height = next(records, len(table.opening))
-        else:
-            height = max(source.head_lines, 1) if table.start else 1
-            own = (source.own_header[n] for n in (source.columns.clock[0], *source.columns.values[:3]))
-            words = [each for each in own if each and not of_a_record(each)]
-        first, layout = max(start + height - table.row, 0), self.layouts[piece.layer]
-        for index, line in enumerate(table.lines[first:], first):
-            if _OF_A_HEADER.search(line, 0, 200) or any(each in line for each in words):
-                uncut = self._uncut(piece, table, line)
-                for cells in (split_row([uncut], mark)[0] for mark in SEPARATORS if mark in line):
-                    alike = not isinstance(source, str) and _is_alike(source, line, cells)
-                    if alike or self._names_sensors(piece, cells):
-                        return index - bool(
-                            index > first and logger_format(layout.held([table.lines[index - 1]]))
-                        )
-        return None
+        def split(line: str) -> tuple[str, ...]:
+            return tuple(cell.strip() for cell in split_row([line], declared.separator)[0])
 
-    def any_source(self, piece: Piece, table: HeadedLines) -> LiveSource | str:
-        """A head stays one though all its sensors have been retired."""
-        if isinstance(own := self.source(piece, table), str):
-            sources = (each.source(piece, table) for each in self._earlier())
-            return next((each for each in sources if not isinstance(each, str)), own)
-        return own
+        def describes(line: str) -> bool:
+            cells = split(line)
+            is_wordy = cells[:1] == ("TS",) or not any(map(of_a_record, cells))  # TOA5 allows the unit 1.
+            return is_wordy and not self.is_header(None, line)
 
-    def source(
-        self,
-        piece: Piece,
-        table: HeadedLines,
-        layer: int | None = None,
-        thermometer: LiveSource | None = None,
-    ) -> LiveSource | str:
-        """Or else why there is none. A source's like tables share one, as thousands of columns take long."""
-        layout = self.layouts[piece.layer if layer is None else layer]
-        key = layout, table.made, piece.source, "".join(table.opening[:1]), bool(thermometer)
-        head, source = self._sources.pop(key, ((), None))
-        if not (source and self._is_like(table.opening, head, source)):
-            try:
-                source = LiveSource([*table.opening], layout, table.made, thermometer)
-            except Exception as error:
-                return cause_of(error)
-        if source.has_records or table.made:
-            self._sources[key] = table.opening[: source.head_lines + 1], source
-        if len(self._sources) > KEPT_HEADS:
-            del self._sources[next(iter(self._sources))]
-        return source
-
-    def _is_like(self, opening: tuple[str, ...], known: tuple[str, ...], source: LiveSource) -> bool:
-        """The same head, and a first record of the same width."""
-        size = source.head_lines
-        widths = [[line.count(source.separator) for line in each[size:][:1]] for each in (opening, known)]
-        is_record = all(map(LIKE_A_RECORD.search, opening[size:][:1]))
-        return opening[:size] == known[:size] and is_record and widths[0] == widths[1]
+        under = [*takewhile(describes, opening[top + 1 :])] if top >= 0 else []
+        size = max(top + 1 + len(under), (stated.first_row or 0) - 1 if is_top else 0)
+        logger = (
+            logger_of([*split(next(filter(str.strip, opening[:top]), ""))])
+            if declared.format == "toa5"
+            else ()
+        )
+        header = Header(
+            split(opening[top]) if top >= 0 else declared.header, tuple(map(split, under)), logger
+        )
+        layout = self._pins.layout(declared, header, source.doubts)
+        head = Head(layout, opening[:size], opening[top].strip() if top >= 0 else "", {}, opening[size:])
+        head.hidden.update(_hidden(head, top, source.is_alone))
+        return head
 
 
-def _begins_a_record(text: str, source: LiveSource, table: HeadedLines) -> bool:
-    """Whether it has a number, or begins like that table's first record or like a name that begins one."""
-    if not text or _OF_A_CUT.search(text):
-        return bool(text)
-    known = [*table.opening[source.head_lines :][:1], *(x + source.separator for x in source.leading_names)]
-    cell = "".join(text.replace('"', "").partition(source.separator)[:2])
-    return any(each.replace('"', "").startswith(cell) for each in known)
+def _hidden(head: Head, top: int, is_alone: bool) -> Iterator[tuple[int, str]]:
+    """The lines of a head that look like records, unless the settings that put them there are its own."""
+    stated = head.layout.declared.stated
+    for index, line in enumerate(head.lines):
+        if index != top and A_STAMP.search(line) and not (is_alone and (index > top or stated.header_row)):
+            cells = head.cells(line)
+            if index > top and head.is_dated(cells) and any(map(is_number, cells)):
+                yield index, _ABOVE
+            elif index < top and len(cells) <= 2 * sum(map(is_number, cells)) + 1 and len(cells) > 1:
+                yield index, "this line lies above the header; if it is no record, set header_row"
 
 
-def _shape(line: str) -> tuple[str, list[int]]:
-    """Of a record: how it goes up to its time, and how wide it is."""
-    start = line[: found.end()] if (found := A_STAMP.search(line)) else ""
-    return re.sub(r"\d+", "0", start), [*map(line.count, SEPARATORS)]
-
-
-def _is_alike(source: LiveSource, line: str, cells: list[str]) -> bool:
-    """Whether the line heads a time where this table does, or has its other headings."""
-    own, cell = source.own_header[clock := source.columns.clock[0]], "".join(cells[clock : clock + 1])
-    is_a_word = not source.columns.long and " " not in cell.partition(" (")[0].strip()  # Unlike a remark.
-    heads_a_time = bool(cell) and (cell == own or (is_a_word and role(cell) == "time"))
-    return (heads_a_time and not source.is_record(line)) or _rearranges(source, line)
-
-
-def _rearranges(source: LiveSource, line: str) -> bool:
-    """Whether a line as wide as the table has its headings in another order. The old head then ends."""
-    cells, columns = source.cells(line), {source.own_header[n]: n for n in source.columns.read}
-    shifts = {columns[x] - n for n, x in enumerate(cells) if x and x in columns and not of_a_record(x)}
-    return len(shifts) > 1 and len(cells) > max(source.columns.read)
+def _uncut(head: Head, line: str) -> str:
+    """A logger that was stopped within a line writes its next header right behind the rest of that."""
+    first = head.lines[0].strip() if head.lines else ""
+    if first and line.strip().endswith(first):
+        return line[line.rindex(first) :]
+    start = "".join(first.partition(head.layout.declared.separator)[:2])
+    at = line.find(start) if len(start) > 1 else -1
+    return line[at:] if at > 0 and _OF_A_CUT.search(line[:at]) else line

@@ -1,164 +1,124 @@
-"""A broker's message as the lines of a table, so that the file reader's rules apply to it."""
+"""A JSON message as rows, each under a header of its keys. A nested key is spelt as JMESPath does."""
 
-import csv
-import io
 import re
-from collections.abc import Iterator
-from decimal import Decimal
-from typing import Any, Final, NamedTuple
+from collections.abc import Callable, Iterator
+from functools import cache
+from typing import Any, Final
 
+import jmespath
 import msgspec
+from jmespath.parser import ParsedResult
 
-from oddspan.feed.live import LiveLayout, lines_of
-from oddspan.site.formats.columns import role, temperature_unit
+from oddspan.errors import UserError
+from oddspan.feed.layout import Header
+from oddspan.feed.meanings import Cell
+from oddspan.feed.presets import PRESETS, Record
 from oddspan.site.formats.text import shown
-from oddspan.site.formats.units import is_other_than_celsius
-from oddspan.site.settings import ReadingsSettings, how_to_add
+from oddspan.site.settings import Declaration
 
-_FORM: Final = 'send {"sensor": "H1", "value": 601.2, "time": "2027-03-02T08:50:30Z"}'
-_NO_TIME: Final = f"has no time, so it may have waited at the broker for any length of time; {_FORM}"
-_NOT_BARE: Final = "is not in the form H1,601.2,2027-03-02T08:50:30Z, and has no header above it"
-_TIME: Final = r"\d:\d\d|\d{8}"
-_BARE: Final = re.compile(rf"[^,]+,[^,]*,[^,]*({_TIME})[^,]*(,[^,]*)?")
-_ZONED_FRACTION: Final = re.compile(r"(?<=:\d\d),(?=\d+(Z|[-+]\d\d:?\d\d)\b)")
-"""The comma that ISO 8601 allows in a time."""
-_DECIMAL: Final = re.compile(r"\s*[-+]?\d+\.\d+([eE][-+]?\d{1,3})?\s*")
-_NOT_FINITE: Final = re.compile(r"(?<=[:,\[\s])[-+]?(nan(\(\w*\))?|inf(inity)?)(?=\s*[,}\]])", re.I)
+TOPIC: Final = "_topic"
+"""Under this key, expressions find the levels of the message's topic, or of its file's path."""
+_NOT_FINITE: Final = re.compile(
+    r'("(?:[^"\\]|\\.)*+")|(?<=[:,\[\s])[-+]?(?:nan(?:\(\w*\))?|inf(?:inity)?|[\d.]+e\+?\d{3,})(?=\s*[,}\]])',
+    re.I,
+)
 """Python, C and many loggers write these, though JSON lacks them."""
-_ONE_MEANING: Final = re.compile(r"[-+]?\d*\.?\d*([eE][-+]?\d+)?|\D*")
-_YEAR_FIRST: Final = re.compile(r"\d{4}\D.*|[\d.]+")
-_ZEROS: Final = str.maketrans("123456789", "0" * 9)
-_DECODER: Final = msgspec.json.Decoder(float_hook=Decimal)
-_ENCODER: Final = msgspec.json.Encoder(decimal_format="number")
 
 
-class MadeLine(NamedTuple):
-    header: str
-    text: str
-    form: str | None
-    """Lines of one form mean together what each means alone. None if it needs its logger's habits."""
+def is_json(text: str) -> bool:
+    return text.lstrip().startswith(("{", "["))
 
 
-class Unfit(NamedTuple):
-    """A part of a message, as a message by itself."""
-
-    text: str
-    cause: str
-
-
-def parts_of(topic: str, text: str, layout: LiveLayout) -> list[MadeLine | Unfit] | None:
-    """None if the message is a table with a head of its own."""
-    text = text.rstrip("\0")  # A program in C may send its string's end along.
-    if text.lstrip().startswith(("{", "[")):
-        return list(_json(topic, text, layout))
-    lines = [line.strip() for line in lines_of(text) if line.strip()]
-    # Unlike a title or a header, a record has figures after its first cell.
-    if any(map(_BARE.fullmatch, lines)) and all(
-        re.search(r",\s*-?\d", line) or _BARE.fullmatch(line) for line in lines[:1]
-    ):
-        return [_bare(line, layout.stated) for line in lines]
-    if len(lines) == 1:
-        return [Unfit(text, f"{shown(text)} {_NOT_BARE if re.search(_TIME, text) else _NO_TIME}")]
-    return None if lines else []
-
-
-def _bare(line: str, stated: ReadingsSettings) -> MadeLine | Unfit:
-    """Commas part its cells, so a point in an unquoted one is decimal."""
-    if not _BARE.fullmatch(line):
-        return Unfit(line, f"{shown(line)} {_NOT_BARE}")
-    name, first, time, *more = (cell.strip() for cell in _ZONED_FRACTION.sub(".", line).split(","))
-    value, *warmth = (Decimal(c) if _DECIMAL.fullmatch(c) else c.strip('"') for c in (first, *more))
-    further = {"temperature": warmth[0]} if warmth else {}
-    return _line(name.strip('"'), ("value", value), {"time": time.strip('"')}, further, stated)
-
-
-def _json(topic: str, text: str, layout: LiveLayout) -> Iterator[MadeLine | Unfit]:
+def documents(text: str) -> list[Any]:
+    """A message may have one on each line. A UserError stands for each that is no JSON."""
     try:
-        content = _DECODER.decode(_NOT_FINITE.sub("null", text))
+        try:
+            return [msgspec.json.decode(text)]
+        except msgspec.DecodeError:
+            return [msgspec.json.decode(_NOT_FINITE.sub(lambda found: found[1] or "null", text))]
     except (msgspec.DecodeError, RecursionError) as error:
-        lines = [line.strip() for line in lines_of(text) if line.strip()]
-        if len(lines) > 1 and any(line[0] + line[-1] in ("{}", "[]") for line in lines):
-            for line in lines:
-                yield from _json(topic, line.removesuffix(","), layout) if line not in "[]" else ()
-        else:
-            yield Unfit(text, f"{shown(text)} is not JSON: {error}")
-        return
-    for record in content if isinstance(content, list) else [content]:
-        yield from _record(topic, record, layout)
+        lines = [line.strip().removesuffix(",") for line in text.split("\n") if line.strip()]
+        if len(lines) > 1 and any(line[:1] + line[-1:] in ("{}", "[]") for line in lines):
+            return [each for line in lines if line not in "[]" for each in documents(line)]
+        return [UserError(f"{shown(text)} is not JSON: {error}")]
 
 
-def _record(topic: str, record: Any, layout: LiveLayout) -> Iterator[MadeLine | Unfit]:
-    """One sensor's, if it has a `value`. Otherwise each key but the time's names a sensor."""
-    stated = layout.stated
-    roles = {key: role(key) for key in record} if isinstance(record, dict) else {}
-    clocks = [key for own in ("date", "time") for key in roles if roles[key] == own and key != "T"]
-    if not clocks:
-        yield Unfit(text := _encoded(record), f"{shown(text)} {_NO_TIME}")
-        return
-    for own in ("date", "time", "value", "sensor"):
-        if len(keys := [key for key in roles if roles[key] == own and key != "T"]) > 1:
-            both = f"{shown(keys[0])} and {shown(keys[1])}"
-            yield Unfit(_encoded(record), f"{both} could each be the {own}; send one")
-            return
-    time, cells = {key: str(record[key]) for key in clocks}, {roles[key]: record[key] for key in record}
-    heading = next((key for key in roles if roles[key] == "value"), "value")
-    if "value" in cells:
-        values = {cells["sensor"] if "sensor" in cells else topic.rpartition("/")[2]: cells["value"]}
-        further = _warmth(record) | {key: cells[key] for key in ("unit", "units") if key in cells}
+def records_in(document: Any, declared: Declaration) -> list[Record | UserError]:
+    """A UserError stands for each that cannot be read."""
+    if isinstance(document, UserError):
+        return [document]
+    if declared.records and (document := _compiled(declared.records)[0].search(document)) is None:
+        return [UserError(f"records = {declared.records!r} finds nothing in this message")]
+    if declared.format in PRESETS:
+        return [*PRESETS[declared.format].records(document)]
+    return [
+        Record(each)
+        if isinstance(each, dict)
+        else UserError(f"{shown(str(each))} is no object, so it has no time")
+        for each in (document if isinstance(document, list) else [document])
+    ]
+
+
+def flattened(content: Any, path: str = "") -> Iterator[tuple[str, Cell]]:
+    if isinstance(content, dict):
+        for key, each in content.items():
+            if type(each) in (str, int, float):
+                yield f"{path}.{key}" if path else key, each
+            else:
+                yield from flattened(each, f"{path}.{key}" if path else key)
+    elif isinstance(content, list):
+        for index, each in enumerate(content):
+            yield from flattened(each, f"{path}[{index}]")
     else:
-        values = cells["values"] if isinstance(cells.get("values"), dict) else record
-        further = _warmth(values) if layout.shares_warmth() else {}
-        values = {key: each for key, each in values.items() if key not in clocks}
-    for name, value in values.items():
-        if name in (stated.ignore or ()) and isinstance(value, dict | list):
-            continue
-        if isinstance(value, dict | list):
-            cause = f"{shown(str(name))} holds an object or a list, and nested values are not read"
-            cure = f"{_FORM}; to pass it over, {how_to_add(stated, ignore=[str(name)])}"
-            part = record if "value" in cells else {key: record[key] for key in clocks} | {name: value}
-            yield Unfit(_encoded(part), f"{cause}; {cure}")
-        else:
-            yield _line(name, (heading, value), time, further, stated)
+        yield path, "" if content is None else str(content).lower() if isinstance(content, bool) else content
 
 
-def _warmth(record: dict[str, Any]) -> dict[str, Any]:
-    """The record's own temperature, under a heading that keeps its unit. One in °C is preferred."""
-    units = {key: unit for key in record if (unit := temperature_unit(key)) is not None}
-    for key in sorted(units, key=lambda key: (is_other_than_celsius(units[key]), not units[key]))[:1]:
-        return {f"temperature ({units[key]})" if units[key] else "temperature": record[key]}
-    return {}
-
-
-def _encoded(record: Any) -> str:
-    return _ENCODER.encode(record).decode()
-
-
-def _line(
-    name: Any,
-    value: tuple[str, Any],
-    clock: dict[str, str],
-    further: dict[str, Any],
-    stated: ReadingsSettings,
-) -> MadeLine:
-    """Each cell keeps its key as its heading, which may name a unit or a zone."""
-    numbers, time = [_cell(value[1]), *map(_cell, further.values())], " ".join(clock.values())
-    marks = stated.decimal_mark or all(map(_ONE_MEANING.fullmatch, numbers))
-    order = stated.date_order or stated.time_format or _YEAR_FIRST.fullmatch(time)
-    header, line = (
-        _row("sensor", value[0], *clock, *further),
-        _row(str(name), numbers[0], *clock.values(), *numbers[1:]),
+def row_of(
+    record: Record, cells: dict[str, Cell], declared: Declaration, origin: str
+) -> tuple[Header, list[Cell]]:
+    """Each expression of the declaration gives a further column, and the keys that it names are used up."""
+    own = declared.sensor_column, declared.value_column, declared.unit_column, declared.temperature_column
+    roles, used = (
+        [*filter(None, own), *map(str, declared.stated.time_column or ()), *declared.only],
+        list[str](),
     )
-    return MadeLine(header, line, time.translate(_ZEROS) if marks and order else None)
+    for text in (each for each in roles if each not in cells):
+        search, paths = _expression(text)
+        if (found := search({TOPIC: origin.split("/")} | record.fields)) is not None:
+            used += paths
+            cells |= flattened(found, text)
+    inner = tuple(path + mark for path in used for mark in ".[")
+    keys = (("" if key not in roles and (key in used or key.startswith(inner)) else key) for key in cells)
+    header = Header(
+        tuple(keys) if used else (*cells,), (record.units,) if record.units else (), record.logger
+    )
+    return header, [cell if key else "" for key, cell in zip(header.cells, cells.values(), strict=True)]
 
 
-def _row(*cells: str) -> str:
-    csv.writer(line := io.StringIO(), lineterminator="\n").writerow(" ".join(c.splitlines()) for c in cells)
-    return line.getvalue()
+@cache
+def _expression(text: str) -> tuple[Callable[[Any], Any], list[str]]:
+    """A key such as `time (UTC)` is none, and finds only itself."""
+    try:
+        parsed, paths = _compiled(text)
+    except ValueError:
+        return lambda fields: None, []
+    return parsed.search, paths
 
 
-def _cell(value: Any) -> str:
-    """A number is written without a mark, so that it means the same under any `decimal_mark`."""
-    if isinstance(value, Decimal):
-        sign, digits, exponent = value.as_tuple()
-        return f"{'-' * sign}{''.join(map(str, digits))}e{exponent}"
-    return "" if value is None else str(value)
+@cache
+def _compiled(text: str) -> tuple[ParsedResult, list[str]]:
+    """With the keys that it names."""
+    parsed = jmespath.compile(text)
+    return parsed, _paths(parsed.parsed)
+
+
+def _paths(node: Any) -> list[str]:
+    if not isinstance(node, dict):
+        return []
+    if node["type"] == "field":
+        return [node["value"]]
+    children = [_paths(each) for each in node["children"]]
+    if node["type"] == "subexpression" and all(each["type"] == "field" for each in node["children"]):
+        return [".".join(each[0] for each in children)]
+    is_a_chain = node["type"] == "subexpression" or "projection" in node["type"] or node["type"] == "pipe"
+    return [path for each in children[: 1 if is_a_chain else None] for path in each]

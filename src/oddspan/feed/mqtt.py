@@ -23,7 +23,7 @@ from paho.mqtt.subscribeoptions import SubscribeOptions
 
 from oddspan.errors import UserError
 from oddspan.feed.notices import Notices
-from oddspan.feed.sources import FeedOptions, tls_context
+from oddspan.feed.sources import FeedOptions, Wiring, tls_context
 from oddspan.feed.spool import MESSAGE, FeedSpool, Layer, Piece, Session
 from oddspan.site.brokers import Broker
 
@@ -58,15 +58,12 @@ class _Arrival(NamedTuple):
 
 
 def mqtt_sources(
-    options: FeedOptions, spool: FeedSpool, notices: Notices, wake: Callable[[], None]
+    wiring: Wiring, spool: FeedSpool, notices: Notices, wake: Callable[[], None]
 ) -> list["MqttSource"]:
-    given = {
-        (layer, str(broker)): broker
-        for layer, sources in zip(Layer, (options.readings, options.temperatures), strict=True)
-        for broker in filter(None, map(Broker.of, sources))
-    }
+    options, topics = wiring.options, wiring.topics
+    given = {key: broker for key, (broker, _) in topics.items()}
     with spool.transaction():
-        sessions = [_session(spool, *key, given) for key in given]
+        sessions = [_session(spool, *key, given, name) for key, (_, name) in topics.items()]
     sources = [
         MqttSource(broker, session, _narrower(session, sessions), options, spool, notices, wake)
         for session, broker in zip(sessions, given.values(), strict=True)
@@ -99,16 +96,19 @@ def _lies_within(inner: str, outer: str) -> bool:
     return all(topic_matches_sub(outer, each.replace("+", "\0")) for each in samples)
 
 
-def _session(spool: FeedSpool, layer: Layer, source: str, given: dict[tuple[Layer, str], Broker]) -> Session:
+def _session(
+    spool: FeedSpool, layer: Layer, source: str, given: dict[tuple[Layer, str], Broker], name: str | None
+) -> Session:
     """Each topic has its own, or an earlier one's subscription would live on in it."""
     state, broker = spool.state, given[layer, source]
 
     def name_of(text: str) -> str:
         return f"oddspan{state.name << 16 ^ zlib.crc32(text.encode(), layer):016x}"
 
-    if own := next((each for each in state.sessions if (each.layer, each.source) == (layer, source)), None):
+    known = (each for each in state.sessions if (each.layer, each.source) == (layer, source))
+    if own := next((each for each in known if name in (None, each.name)), None):
         return own
-    own = Session(name_of(broker.topic), layer, source)
+    own = Session(name or name_of(broker.topic), layer, source)
     for other in [each for each in state.sessions if each.name == own.name]:
         if not (theirs := given.get((Layer(other.layer), other.source))):
             state.sessions.remove(other)  # Only the broker's address or the user has changed.

@@ -1,54 +1,54 @@
 """Reading the spool's pieces into records. Three rules hold.
 
-1. What a line means depends only on its own logger and the site. Lines are read together only where each
-   means what it would alone.
-2. Every line is accounted for. It gives its records, or is part of a head, or is passed over by a rule of
-   the manual, or else is held with its cause. Its fault holds no other line.
-3. A line is read by the latest `[readings]`, and by the roster of its own time, as `rosters.py` gives it.
+1. What a line means depends only on its declaration and its header. `repeated_hour.py` is the one exception.
+2. Every line is accounted for. It gives its records, or is part of a head, or is passed over as its
+   declaration says, or has neither a time nor a number. Any other is held with its cause, and holds no other.
+3. A line is read by the latest declaration, for the sensors of its own time.
 """
 
 import codecs
 import io
 import re
+import sqlite3
 import time
+import zlib
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator
-from contextlib import suppress
-from functools import cache, lru_cache
-from itertools import count, groupby, pairwise
-from operator import itemgetter
-from typing import Final, NamedTuple
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from dataclasses import dataclass, field
+from functools import cached_property
+from itertools import groupby
+from pathlib import PurePath
+from typing import Final
 
-import numpy as np
-from msgspec import msgpack, structs
+from msgspec import msgpack
 
+from oddspan.errors import UserError
 from oddspan.feed.ahead import AheadRecords
-from oddspan.feed.cells import Taken
 from oddspan.feed.eras import Eras
-from oddspan.feed.heads import LIKE_A_RECORD, HeadedLines, Heads
+from oddspan.feed.habits import Habits, Loggers
+from oddspan.feed.heads import Head, Heads
 from oddspan.feed.held import Held, Stage
-from oddspan.feed.live import (
-    ABOVE,
-    LiveLayout,
-    LiveSource,
-    NeedsHabits,
-    ReadLines,
-    Refused,
-    Task,
-    cause_of,
-    lines_of,
-)
-from oddspan.feed.loggers import Loggers
-from oddspan.feed.messages import MadeLine, parts_of
+from oddspan.feed.intake import RowIntake, SourcedRecords
+from oddspan.feed.layout import ColumnLayout, Fault
+from oddspan.feed.meanings import Cell, HabitsOf
+from oddspan.feed.messages import documents, flattened, is_json, records_in, row_of
 from oddspan.feed.notices import Notices, gist_of
-from oddspan.feed.repeated_hour import Bearing, Bearings, Trail
-from oddspan.feed.rosters import LiveRosters
-from oddspan.feed.spool import FILE_ROWS, MESSAGE, RECORDS, FeedSpool, Habits, Layer, Piece
-from oddspan.feed.units import KEPT_REVISIONS
-from oddspan.site.formats.text import as_text
+from oddspan.feed.pins import Pins
+from oddspan.feed.propose import A_STAMP, NO_TIME
+from oddspan.feed.repeated_hour import AutumnHours, Passage
+from oddspan.feed.rosters import LiveRoster
+from oddspan.feed.sources import Wiring
+from oddspan.feed.spool import FILE_ROWS, MESSAGE, Piece
+from oddspan.feed.text import lines_of
+from oddspan.site.formats.numerals import NOT_A_NUMBER, is_number
+from oddspan.site.formats.text import as_text, shown
+from oddspan.site.formats.times import SECOND_US
+from oddspan.site.settings import JSON_FORMATS, Declaration, how_to_add, how_to_set
+from oddspan.site.temperatures import reworded
 
 STEP_BYTES: Final = {Stage.NEW: 1 << 20, Stage.AGAIN: 1 << 16}
 TIDY_S: Final = 600.0
+BEHIND_US: Final = 1800 * SECOND_US
 KNOWN_BY_LINES: Final = 120
 """A long table's logger is known by the sensors of so many lines."""
 _UNREAD: Final = f"""
@@ -56,337 +56,365 @@ SELECT id, read_us, cause, lines, {", ".join(Piece._fields)} FROM pieces WHERE h
 """
 _ORDERS: Final = {Stage.NEW: "id", Stage.AGAIN: "read_us, id"}
 """A piece gets a new id whenever it is held."""
+_PLAIN_JSON: Final = Declaration(format="json")
+_OF_JSON: Final = re.compile(r".*\.(nd)?jsonl?\b", re.I)
+_ZONED_FRACTION: Final = re.compile(r"(?<=:\d\d),(?=\d+(Z|[-+]\d\d:?\d\d)\b)")
+"""The comma that ISO 8601 allows in a time."""
+_OF_AN_IMPORT: Final = re.compile(r", or import with --[\w-]+|^(readings|temperatures)\.csv[:,]? ")
+_UNENDED: Final = (
+    "the last line has no line end, and may have been cut;"
+    " if this source's files arrive whole, declare it with whole_files = true"
+)
+_NO_TABLE: Final = (
+    "is not in the form H1,601.2,2027-03-02T08:50:30Z, nor JSON, nor a table with a header;"
+    ' for line protocol, give Telegraf data_format = "json"'
+)
 
 
-class _Left(NamedTuple):
-    """What a table has not given."""
+@dataclass
+class _Part:
+    """Lines of a file, or one message, while they are read."""
 
-    layer: int
-    refused: Refused
+    piece: Piece
+    declared: Declaration | None
+    lines: list[bytes] | None = None
+    """Of a file's table. A message is held whole, with the numbers of the records that are left."""
+    shape: str = ""
+    """What those numbers depend on."""
+    faults: dict[int, Fault] = field(default_factory=dict)
+    """By row."""
 
+    def __post_init__(self) -> None:
+        self.columns: list[int] = msgpack.decode(self.piece.columns) if self.piece.columns else []
 
-class _Perusal(NamedTuple):
-    """What one roster makes of a table."""
+    def wanted(self) -> Callable[[int], bool]:
+        shape, rows = msgpack.decode(self.piece.rows) if self.piece.rows else (None, ())
+        return {*rows}.__contains__ if shape == self.shape else lambda row: True
 
-    heads: Heads
-    dated: list[tuple[int, ReadLines]]
-    """Each with its layer."""
-    left: list[_Left]
+    def place(self, row: int, came_us: int) -> tuple[str, int]:
+        """Its file or message, and that row's number there."""
+        if self.piece.stream == MESSAGE:
+            return f"{came_us} {self.checksum}", row
+        return f"{self.piece.stream} {self.piece.row // FILE_ROWS}", row if self.lines else self.piece.row
+
+    @cached_property
+    def checksum(self) -> int:
+        return zlib.crc32(self.piece.body)
+
+    def add(self, row: int, fault: Fault) -> None:
+        if (known := self.faults.setdefault(row, fault)).columns and known is not fault:
+            columns = tuple(sorted({*known.columns, *fault.columns}))
+            self.faults[row] = known._replace(columns=columns) if fault.columns else fault
 
 
 class PieceReader:
     """Under one history. `shares_warmth` says whether the feed lacks a source of temperatures."""
 
     def __init__(
-        self, spool: FeedSpool, eras: Eras, notices: Notices, held: Held, shares_warmth: Callable[[], bool]
+        self, eras: Eras, wiring: Wiring, notices: Notices, held: Held, shares_warmth: Callable[[], bool]
     ) -> None:
-        self._db, self._held, self._loggers = spool.db, held, Loggers(spool)
-        self._rosters = LiveRosters(eras.sites)
-
-        def heads(index: int) -> Heads:
-            roster, rest = self._rosters.roster(index), (eras, notices.warn, shares_warmth)
-            return Heads(
-                spool,
-                [LiveLayout(roster, layer is Layer.TEMPERATURES, *rest) for layer in Layer],
-                lambda: map(self._earlier_heads, range(index + 1, self._rosters.count)),
-            )
-
-        self._earlier_heads: Callable[[int], Heads] = lru_cache(KEPT_REVISIONS)(heads)
-        self._heads = heads(0)
-        self._layouts = self._heads.layouts
-        self._habits: dict[int, Habits] = {}
-        """By layer, those with which the table at hand began."""
-        self._trails: dict[int, Trail] = {}
-        """By logger, for lines that are read again. They must not pass for its latest."""
-        self._taken: list[tuple[int, Taken]] = []
+        spool, roster = eras.spool, LiveRoster(eras.sites)
+        self._db, self._held, self._notices, self._roster = spool.db, held, notices, roster
+        self._pins = Pins(spool, roster, wiring, shares_warmth)
+        self._heads, self._intake = Heads(spool, self._pins, roster), RowIntake(eras, roster, notices)
+        self._loggers, self._autumn = Loggers(spool), AutumnHours(spool)
         self._tidy_s = 0.0
 
-    def read(self, stage: Stage, now_us: int, is_sure: bool) -> tuple[list[tuple[int, Taken]], bool]:
-        """Some records, each with its layer, and whether more wait. Store them in the same transaction.
+    def read(self, stage: Stage, now_us: int, is_sure: bool) -> tuple[list[SourcedRecords], bool]:
+        """Some records, and whether more wait. Store them in the same transaction.
 
         Unless this machine's clock `is_sure`, it does not settle when a piece came.
         """
-        by_time, size, keys = defaultdict[int | None, list[Piece]](list), 0, []
+        by_time, size, keys = defaultdict[tuple[int | None, bool], list[Piece]](list), 0, []
         unread = self._db.execute(_UNREAD + _ORDERS[stage], (stage,))
         while size < STEP_BYTES[stage] and (found := unread.fetchone()):
             key, came_us, cause, lines, *fields = found
-            by_time[came_us].append(piece := Piece(*fields))
+            piece = Piece(*fields)
+            by_time[came_us, piece.released].append(piece)
             self._held.count(cause, -lines)
             keys.append((key,))
             size += len(piece.body) + 1
         unread.close()
         self._db.executemany("DELETE FROM pieces WHERE id = ?", keys)
-        self._taken, self._stage = [], stage
-        if stage == Stage.AGAIN and self._held.begins_anew():
-            self._trails = {}
-        for came_us, own in by_time.items():
-            self._now_us, self._came_us = came_us or now_us, came_us or (now_us if is_sure else None)
-            self._messages([each for each in own if each.stream in (MESSAGE, RECORDS)])
-            for piece in (each for each in own if each.stream not in (MESSAGE, RECORDS)):
-                self._guarded(piece, self._lines)
+        deliveries, self._is_again = list[SourcedRecords](), stage == Stage.AGAIN
+        if self._is_again and self._held.begins_anew():
+            self._autumn.begin_anew()
+        for (came_us, _), own in by_time.items():
+            self._came_us = came_us or now_us
+            deliveries += self._together(own, came_us or (now_us if is_sure else None))
+        self._autumn.save(now_us)
+        for source in (pinned := self._loggers.save()):
+            self._held.again(source)
         if by_time and time.monotonic() >= self._tidy_s:
             self._tidy_s = time.monotonic() + TIDY_S
             self._heads.tidy()
-        return self._taken, size >= STEP_BYTES[stage]
+        return deliveries, size >= STEP_BYTES[stage] or (self._is_again and bool(pinned))
 
-    def _guarded(self, piece: Piece, read: Callable[[Piece], None]) -> None:
-        try:
-            read(piece)
-        except Exception as error:
-            self._hold(piece, f"{piece.origin}: {cause_of(error)}", max(piece.body.count(b"\n"), 1))
+    def _together(self, pieces: list[Piece], came_us: int | None) -> list[SourcedRecords]:
+        self._places: list[tuple[_Part, int]] = []
+        """Of each line of the intake."""
+        parts = [part for piece in pieces for part in self._parts(piece)]
+        for part in parts:
+            try:
+                self._message(part) if part.lines is None else self._file(part)
+            except Exception as error:
+                part.lines, part.shape, part.faults = None, "none", {part.piece.row: Fault(_cause_of(error))}
+        deliveries, faults = self._intake.finish(
+            AheadRecords(self._db, self._came_us, self._is_again, pieces[0].released)
+        )
+        for line, fault in faults:
+            part, row = self._places[line]
+            part.add(row, fault)
+        for part in parts:
+            if not self._is_ignored(part):
+                for piece, cause, count in self._left_of(part):
+                    self._held.add(piece, cause, count, came_us)
+        return deliveries
 
-    def _hold(self, piece: Piece, cause: str, lines: int = 1) -> None:
-        self._held.add(piece, cause, lines, self._came_us)
+    # From bytes to rows
 
-    # Files
-
-    def _lines(self, piece: Piece) -> None:
-        if self._stage == Stage.NEW:
+    def _parts(self, piece: Piece) -> list[_Part]:
+        declared = self._pins.declared(piece)
+        if piece.stream == MESSAGE:
+            return [_Part(piece, declared)]
+        if not self._is_again:
             self._held.forget_unended(piece.stream, piece.unended or piece.row)
-        is_marked = piece.body.startswith(codecs.BOM_UTF8)
-        encoding = None if is_marked else self._layouts[piece.layer].stated.encoding
-        lines = lines_of(piece.body.decode(encoding or "utf-8-sig", "replace"))
-        tables = list(self._heads.tables(piece, lines))
-        if tables and lines[-1][-1] not in "\r\n":
-            # The lines above an unended one have been read, and only show whether it is whole.
-            table, last = tables[-1], piece.row + len(lines) - 1
-            if not isinstance(source := self._heads.any_source(piece, table), str):
-                row = max(table.row, (table.start or 0) + source.head_lines)
-                own = lines[row - piece.row :]
-                if own and (doubt := source.doubt_of_the_end(own, row % FILE_ROWS)):
-                    return self._hold(piece, self._layouts[piece.layer].worded(doubt, piece.origin))
-            tables = [table._replace(lines=[f"{lines[-1]}\n"], row=last)]
-        # Held lines keep their bytes, which another `encoding` may read better.
-        raw = piece.body.removeprefix(codecs.BOM_UTF8).splitlines(True)
-        if len(raw) != len(lines):
-            raw, is_marked = [line.encode() for line in lines], True
-        for layer, run in _runs(x for table in tables for x in self._read(piece, table)):
-            span, rows = range(run.rows[0], run.rows[-1] + 1), {*run.rows}
-            kept = (raw[n - piece.row] if n in rows else b"\r\n" for n in span)
-            body = codecs.BOM_UTF8 * is_marked + b"".join(kept).rstrip(b"\r\n") + b"\n"
-            self._hold(
-                _part(piece, layer, run, run.rows)._replace(row=span[0], body=body), run.cause, len(rows)
-            )
+        lines = piece.body.splitlines(True)
+        if declared.format in JSON_FORMATS if declared else _OF_JSON.match(piece.origin):
+            own = ((row, line) for row, line in enumerate(lines, piece.row) if line.strip())
+            return [_Part(piece._replace(row=row, body=line), declared) for row, line in own]
+        return [_Part(piece, declared, lines)]
 
-    # Tables
+    def _encoding(self, part: _Part) -> str | None:
+        return (part.declared.stated if part.declared else self._pins.proposer(part.piece).usual).encoding
 
-    def _read(self, piece: Piece, table: HeadedLines, alone: bool = True) -> list[_Left]:
-        """Unless it is read `alone`, its lines are several loggers'. Raises NeedsHabits."""
-        self._habits, rosters, finder = {}, dict[int, int](), 0
+    def _file(self, part: _Part) -> None:
+        piece = part.piece
+        encoding = None if piece.body.startswith(codecs.BOM_UTF8) else self._encoding(part)
+        lines = [
+            line.decode(encoding or "utf-8", "replace").removeprefix("\ufeff") for line in part.lines or ()
+        ]
+        if lines and lines[-1] and not lines[-1].endswith(("\r", "\n")):
+            row = piece.row + len(lines) - 1  # 0.4.1 kept some lines above an unended one, which were read.
+            if not (part.declared and part.declared.whole_files):
+                return part.add(row, Fault(_UNENDED))
+            return self._table(part, row, [f"{lines[-1]}\n"], is_open=True)
+        self._table(part, piece.row, lines)
 
-        @cache
-        def perusal(index: int) -> _Perusal:
-            own = _Perusal(self._earlier_heads(index) if index else self._heads, [], [])
-            own.left.extend(self._peruse(own, piece, table, alone))
-            return own
+    def _message(self, part: _Part) -> None:
+        # A program in C may send its string's end along.
+        text = as_text(io.BytesIO(part.piece.body), self._encoding(part), "replace").read().rstrip("\0\r\n")
+        if not text.strip():
+            return
+        if (
+            part.declared.format in JSON_FORMATS
+            if part.declared
+            else part.piece.stream != MESSAGE or is_json(text)
+        ):
+            self._json(part, text)
+        else:
+            self._table(part, 1, lines_of(f"{_ZONED_FRACTION.sub('.', text)}\n"))
 
-        # The latest roster that finds a table here tells each line's time, and so the line's own roster.
-        for index in range(self._rosters.count):
-            if not perusal(index).left or self._habits:
-                finder = index
-                break
-        for _, dated in perusal(finder).dated:
-            rosters.update(zip(dated.rows.tolist(), self._rosters.of(dated.revisions).tolist(), strict=True))
-        left, taken, bearings = [], [], dict[int, Bearing]()
-        for _, dated in perusal(finder).dated if finder else ():  # Later rosters cannot date what they hold.
-            times = (Bearing(each, True) for each in dated.taken.times.tolist())
-            bearings.update(zip(dated.lines.tolist(), times, strict=True))
-        for index in sorted({finder, *rosters.values()}, reverse=True):
-            rows = [row for row, own in rosters.items() if own == index]
-            for layer, dated in perusal(index).dated:
-                own = np.isin(dated.lines, rows)
-                taken.append((layer, Taken._make(each[own] for each in dated.taken)))
-            for layer, refused in perusal(index).left:
-                if rows := [row for row in refused.rows if rosters.get(row % FILE_ROWS, finder) == index]:
-                    left.append(
-                        _Left(layer, refused._replace(rows=rows, bearings=bearings or refused.bearings))
+    def _json(self, part: _Part, text: str) -> None:
+        piece, form = part.piece, part.declared or _PLAIN_JSON
+        part.shape = f"{form.format} {form.records}"
+        records, is_wanted = [x for each in documents(text) for x in records_in(each, form)], part.wanted()
+        for row, record in enumerate(records, 1):
+            try:
+                if not is_wanted(row):
+                    continue
+                if isinstance(record, UserError):
+                    raise record
+                fields = dict(flattened(record.fields))
+                declared = part.declared or self._pins.of_keys(piece, fields)
+                header, cells = row_of(record, fields, declared, piece.origin)
+                layout = self._pins.layout(declared, header)
+                self._row(part, row, layout, cells, self._habits(part, layout, [cells]))
+            except Exception as error:
+                part.add(row, Fault(_cause_of(error)))
+
+    def _table(self, part: _Part, first: int, lines: list[str], is_open: bool = False) -> None:
+        """An opening must not keep a line that `is_open`, as more may be added to it."""
+        piece, is_wanted, row, stop = part.piece, part.wanted(), first, first + len(lines)
+        kept = [] if is_open else lines
+        span = (self._heads.begin if first % FILE_ROWS == 1 else self._heads.at)(piece, first, kept)
+        while row < stop:
+            head, end = span.head, min(span.stop or stop, stop)
+            if isinstance(head, Head):
+                sample = (
+                    head.cells(x)
+                    for each in (head.records, lines[row - first :])
+                    for x in each[:KNOWN_BY_LINES]
+                )
+                habits = self._habits(part, head.layout, sample)
+            for row, line in enumerate(lines[row - first : end - first], row):  # noqa: B020
+                if not line.strip():
+                    continue
+                if isinstance(head, str):
+                    cause = (
+                        None
+                        if row < span.first
+                        else _for_a_message(head, lines)
+                        if piece.stream == MESSAGE and not part.declared
+                        else head
                     )
-        self._taken += taken
-        return left
-
-    def _peruse(self, perusal: _Perusal, piece: Piece, table: HeadedLines, alone: bool) -> list[_Left]:
-        source = perusal.heads.source(piece, table)
-        if isinstance(source, str):
-            # A file's head may be half written.
-            if piece.stream not in (MESSAGE, RECORDS) and not any(map(LIKE_A_RECORD.search, table.lines)):
-                return []
-            return self._refusal(piece, piece.layer, table, source)
-        row = max(table.row, table.start + source.head_lines if table.start else 0)
-        own = range(table.row, table.row + len(table.lines))
-        hidden = [table.start + n for n in source.hidden if table.start and table.start + n in own]
-        hidden = [n for n in hidden if table.lines[n - table.row].strip()]
-        table = table._replace(lines=table.lines[row - table.row :], row=row)
-        left = self._under(source, piece, piece.layer, table, alone, perusal)
-        if hidden:
-            self._habits.setdefault(piece.layer, Habits())  # This roster has found a table.
-            cause = str(source.error(hidden[0] % FILE_ROWS, ABOVE))
-            cause = self._layouts[piece.layer].worded(cause, piece.origin)
-            left.append(_Left(piece.layer, Refused(hidden, cause, _columns(piece), _bearings(piece))))
-        if piece.layer == Layer.READINGS and (warmth := self._warmth(perusal.heads, piece, table, source)):
-            piece = piece._replace(columns=b"")
-            whole = {row for each in left if not each.refused.columns for row in each.refused.rows}
-            rest = table._replace(lines=["\n" if n in whole else x for n, x in enumerate(table.lines, row)])
-            if isinstance(warmth, str):
-                cold = self._refusal(piece, Layer.TEMPERATURES, rest, warmth)
+                elif row < span.first:
+                    cause = head.hidden.get(row - span.start)
+                elif is_wanted(row):
+                    cause = self._line(part, row, head, line, habits)
+                else:
+                    cause = "" if self._heads.is_header(head, line) else None
+                if (
+                    cause is not None
+                    and row > span.start
+                    and row >= span.first
+                    and self._heads.is_header(None if isinstance(head, str) else head, line)
+                ):
+                    span = self._heads.begin(piece, row, kept[row - first :], span)
+                    break
+                if cause and is_wanted(row):
+                    part.add(row, Fault(cause))
             else:
-                cold = self._under(warmth, piece, Layer.TEMPERATURES, rest, alone, perusal)
-            # A wide table's are found again only through its readings.
-            cold = cold if source.columns.long else [_Left(piece.layer, each.refused) for each in cold]
-            left += cold if perusal.heads.layouts[0].needs_warmth else []
-        return left
+                if (row := end) < stop:
+                    span = self._heads.at(piece, row, kept[row - first :])
 
-    def _warmth(
-        self, heads: Heads, piece: Piece, table: HeadedLines, source: LiveSource
-    ) -> LiveSource | str | None:
-        """The source of the temperatures that the table has beside its readings."""
-        if source.has_temperatures:
-            return heads.source(piece, table, Layer.TEMPERATURES)
-        if not (source.thermometers and heads.layouts[0].needs_warmth and self._layouts[0].shares_warmth()):
-            return None
-        if len(source.thermometers) > 1:
-            return "several columns could each be the temperature; give the feed --temperatures"
-        return heads.source(piece, table, Layer.TEMPERATURES, source)
+    def _line(self, part: _Part, row: int, head: Head, line: str, habits: HabitsOf) -> str | None:
+        """None if it is a record. Otherwise why it is held, or nothing for a remark."""
+        if "\0" in line:  # A loss of power has left a block unwritten.
+            cut, _, line = line.rpartition("\0")
+            if cut.strip("\0"):
+                self._notices.warn(f"{part.piece.origin}: NUL bytes have cut a line, which is left out")
+        cells = head.cells(line)
+        try:
+            if line.count('"') % 2:
+                raise UserError("a quote is left open")
+            self._row(part, row, head.layout, cells, habits)
+        except Exception as error:
+            cause, is_a_message = _cause_of(error), part.piece.stream == MESSAGE
+            has_figures = (
+                A_STAMP.search(line) or any(map(is_number, cells)) or line.lstrip('" ')[:1].isdigit()
+            )
+            is_a_remark = not (has_figures or is_a_message) or line.strip() in map(str.strip, head.lines)
+            return "" if is_a_remark or head.layout.ignores("".join(cells[:1]).strip()) else cause
+        return None
 
-    def _refusal(self, piece: Piece, layer: int, table: HeadedLines, cause: str) -> list[_Left]:
-        rows = [row for row, line in enumerate(table.lines, table.row) if line.strip()]
-        refused = Refused(
-            rows, self._layouts[layer].worded(cause, piece.origin), _columns(piece), _bearings(piece)
+    # From rows to records
+
+    def _habits(self, part: _Part, layout: ColumnLayout, sample: Iterable[Sequence[Cell]]) -> HabitsOf:
+        """Few cells need them. A declared source learns none."""
+        if part.declared:
+            return Habits
+        piece, found = part.piece, list[Habits]()
+
+        def habits() -> Habits:
+            if not found:
+                names = (
+                    [x for cells in sample if (x := layout.name_in(cells))]
+                    if layout.sensor is not None
+                    else []
+                )
+                known = [x for x in names if self._roster.index.get(x) is not None] or names[:1]
+                form = [*layout.header.logger, *layout.headings]
+                found.append(
+                    self._loggers.habits(
+                        piece.layer, piece.source or piece.origin, layout.declared.separator, form, known
+                    )
+                )
+            return found[0]
+
+        return habits
+
+    def _row(
+        self, part: _Part, row: int, layout: ColumnLayout, cells: Sequence[Cell], habits: HabitsOf
+    ) -> None:
+        if not layout.is_wanted(cells):
+            return
+        (time_us, second_us, is_zoned, nears_autumn), found = (
+            layout.moment(cells, self._came_us, habits),
+            None,
         )
-        return [_Left(layer, refused)] if rows else []
+        try:
+            found = layout.row(cells, habits, part.columns)
+        finally:  # A line that is held keeps the hour that its neighbours show.
+            if nears_autumn:
+                writer = f"{part.piece.layer} {layout.name_in(cells)} {layout.mark}"
+                came = *part.place(row, self._came_us), self._came_us, self._is_again
+                time_us = self._autumn.time_us(
+                    time_us, second_us, Passage(writer, repr(cells), *came, bool(found))
+                )
+        if not found:
+            return
+        self._intake.add(time_us, found)
+        self._places.append((part, row))
+        for fault in found.faults:
+            part.add(row, fault)
+        if not is_zoned and self._came_us - time_us > BEHIND_US:
+            layout.notices.append(
+                f"its times name no zone, and are old if they are UTC; {how_to_set('time_zone')}"
+            )
+        if (word := layout.numbers.word) is not None:
+            cure, layout.numbers.word = how_to_add(layout.declared.stated, missing=[word[:40]]), None
+            layout.notices.append(
+                f"{shown(word)} {NOT_A_NUMBER}, and so no reading; if it marks no value, {cure}"
+            )
+        while layout.notices:
+            self._notices.warn(self._worded(part, layout.notices.pop()))
 
-    def _under(
-        self,
-        source: LiveSource,
-        piece: Piece,
-        layer: int,
-        table: HeadedLines,
-        alone: bool,
-        perusal: _Perusal,
-    ) -> list[_Left]:
-        task, left = Task(piece.origin, None, self._now_us, _columns(piece), _bearings(piece)), []
-        task = task._replace(
-            ahead=AheadRecords(self._db, self._now_us, self._stage == Stage.AGAIN, piece.released)
+    # What is left
+
+    def _is_ignored(self, part: _Part) -> bool:
+        """Nothing is held of a topic or a file whose name is in `ignore`."""
+        site = self._roster.site.settings.readings
+        names = {*(site.ignore or ()), *((part.declared.stated.ignore or ()) if part.declared else ())}
+        return not (
+            part.faults
+            and names.isdisjoint({PurePath(part.piece.origin).name} - self._roster.index.numbers.keys())
         )
-        for found in self._found(source, piece, layer, table, task, alone) if table.lines else ():
-            if isinstance(found, Refused):
-                cause = re.sub(r", row \d+", "", found.cause, count=1) if table.made else found.cause
-                rows = [table.row - table.row % FILE_ROWS + each for each in found.rows]
-                left.append(_Left(layer, Refused(rows, cause, found.columns or task.columns, found.bearings)))
+
+    def _worded(self, part: _Part, cause: str, row: int | None = None) -> str:
+        cause = _OF_AN_IMPORT.sub("", cause)
+        if part.declared:
+            cause = cause.replace("[readings]", f"[sources.{part.declared.name}]")
+        elif part.piece.layer:
+            cause = reworded(cause)
+        return f"{part.piece.origin}{f', row {row % FILE_ROWS}' if row else ''}: {cause}"
+
+    def _left_of(self, part: _Part) -> Iterator[tuple[Piece, str, int]]:
+        """Like faults as one piece, unless another lies between them. So lines are read again in order."""
+        piece, faults = part.piece, part.faults
+        for (_, columns), run in groupby(
+            sorted(faults), lambda row: (gist_of(faults[row].cause), faults[row].columns)
+        ):
+            rows, own = [*run], piece._replace(columns=msgpack.encode(columns) if columns else piece.columns)
+            if part.lines is None:
+                own, row = (
+                    own._replace(rows=msgpack.encode((part.shape, rows))),
+                    piece.row * (piece.stream != MESSAGE),
+                )
             else:
-                perusal.dated.append((layer, found))
-        return left
-
-    def _found(
-        self, source: LiveSource, piece: Piece, layer: int, table: HeadedLines, task: Task, alone: bool
-    ) -> list[ReadLines | Refused]:
-        is_first, began = layer not in self._habits, self._habits.setdefault(layer, Habits())
-        if not table.made:
-            task = task._replace(first=next(filter(str.strip, table.opening[source.head_lines :]), ""))
-        if not (alone and is_first):
-            task = task._replace(habits=structs.replace(began) if alone else None)
-            return list(source.read(table.lines, table.row % FILE_ROWS, task))
-        first = table.lines if table.made else table.opening[source.head_lines :]
-        where = piece.source or piece.origin
-        names = source.names_in(first[:KNOWN_BY_LINES]) or source.all_names_in(first[:1])
-        logger = self._loggers.identify(layer, where, source, names, self._now_us)
-        with self._loggers.habits(logger) as habits:
-            before = structs.replace(habits)
-            if self._stage == Stage.AGAIN:
-                habits.trail = self._trails.get(logger, Trail())
-            self._habits[layer] = structs.replace(habits)
-            found = list(source.read(table.lines, table.row % FILE_ROWS, task._replace(habits=habits)))
-            if self._stage == Stage.AGAIN:
-                self._trails[logger] = habits.trail
-                habits.trail = max(before.trail, habits.trail, key=lambda each: each.last_us or 0)
-            elif (habits.decimal_mark, habits.date_order) != (before.decimal_mark, before.date_order):
-                self._held.again(where)
-        return found
-
-    # Messages
-
-    def _messages(self, pieces: list[Piece]) -> None:
-        """Lines of one form are read together. The others are read message by message, in their order."""
-        lines: list[tuple[Piece, MadeLine]] = []
-        for piece in pieces:
-            self._guarded(piece, lambda own: lines.extend((own, line) for line in self._lines_in(own)))
-        forms: dict[tuple[int, str, str | None], list[tuple[Piece, str]]] = defaultdict(list)
-        for piece, line in lines:
-            forms[piece.layer, line.header, line.form].append((piece, line.text))
-        for (_, header, form), rows in [*forms.items()]:
-            if form is not None:
-                with suppress(NeedsHabits):
-                    self._records(header, rows, False)
-                    del forms[rows[0][0].layer, header, form]
-        alone: dict[tuple[int, str], list[tuple[Piece, str]]] = defaultdict(list)
-        for piece, line in lines:
-            if (piece.layer, line.header, line.form) in forms:
-                alone[id(piece), line.header].append((piece, line.text))
-        for (_, header), rows in alone.items():
-            self._records(header, rows, True)
-
-    def _lines_in(self, piece: Piece) -> list[MadeLine]:
-        """It reads a table at once, and holds what is unfit."""
-        layout, text = self._layouts[piece.layer], piece.body.decode("utf-8-sig", "replace")
-        if piece.stream == RECORDS:
-            header, *lines = lines_of(text)
-            return [MadeLine(header, line, None) for line in lines]
-        if (parts := parts_of(piece.origin, text, layout)) is None:
-            self._table(piece)
-        for part in parts or ():
-            if not (isinstance(part, MadeLine) or piece.origin.rpartition("/")[2] in layout.others):
-                body = piece.body if len(parts or ()) == 1 else part.text.encode()
-                self._hold(piece._replace(body=body), f"{piece.origin}: {part.cause}")
-        return [part for part in parts or () if isinstance(part, MadeLine)]
-
-    def _table(self, piece: Piece) -> None:
-        text = as_text(io.BytesIO(piece.body), self._layouts[piece.layer].stated.encoding, "replace").read()
-        lines = lines_of(text.rstrip("\0\r\n") + "\n")
-        source = self._heads.any_source(piece, table := HeadedLines(tuple(lines), 1, lines, 1))
-        for layer, run in _runs(self._read(piece, table)):
-            part = piece
-            if not isinstance(source, str):
-                body = "".join([*lines[: source.head_lines], *(lines[row - 1] for row in run.rows)])
-                part = _part(piece, layer, run, count(source.head_lines + 1))
-                part = part._replace(body=body.encode("utf-8-sig"))
-            self._hold(part, run.cause, len(run.rows))
-
-    def _records(self, header: str, rows: list[tuple[Piece, str]], alone: bool) -> None:
-        starts = tuple(row for row, (last, this) in enumerate(pairwise(rows), 3) if last[0] is not this[0])
-        first, table = rows[0][0], HeadedLines((header,), 1, [line for _, line in rows], 2, True, starts)
-        origin = first.origin + " and other topics" * any(each.origin != first.origin for each, _ in rows)
-        for layer, run in _runs(self._read(first._replace(origin=origin), table, alone)):
-            by_piece = defaultdict(list)
-            for row in run.rows:
-                by_piece[id(rows[row - 2][0])].append(row)
-            for own in by_piece.values():
-                part = _part(rows[own[0] - 2][0], layer, run._replace(rows=own, columns=()), count(2))
-                body = header + "".join(rows[row - 2][1] for row in own)
-                self._hold(part._replace(stream=RECORDS, body=body.encode()), run.cause, len(own))
+                # Held lines keep their bytes, which another `encoding` may read better.
+                row, kept = rows[0], {*rows}
+                lines = (
+                    part.lines[n - piece.row] if n in kept else b"\r\n" for n in range(row, rows[-1] + 1)
+                )
+                body, is_marked = (
+                    b"".join(lines).removeprefix(codecs.BOM_UTF8),
+                    piece.body.startswith(codecs.BOM_UTF8),
+                )
+                own = own._replace(row=row, body=codecs.BOM_UTF8 * is_marked + body)
+            yield own, self._worded(part, faults[rows[0]].cause, row), len(rows)
 
 
-def _columns(piece: Piece) -> tuple[int, ...]:
-    return tuple(msgpack.decode(piece.columns)) if piece.columns else ()
+def _for_a_message(cause: str, lines: list[str]) -> str:
+    """A table's advice is of no use for a message that is none."""
+    first = lines[0].strip()
+    if A_STAMP.search(first):
+        return f"{shown(first)} {_NO_TABLE}"
+    return cause if len(lines) > 1 else f"{shown(first)} {NO_TIME}"
 
 
-def _bearings(piece: Piece) -> Bearings:
-    return msgpack.decode(piece.bearings, type=dict[int, Bearing]) if piece.bearings else {}
-
-
-def _part(piece: Piece, layer: int, run: Refused, numbers: Iterable[int]) -> Piece:
-    """For a body in which the run's rows have these `numbers`."""
-    pairs = ((row % FILE_ROWS, number % FILE_ROWS) for row, number in zip(run.rows, numbers, strict=False))
-    own = {number: run.bearings[row] for row, number in pairs if row in run.bearings}
-    columns, bearings = (msgpack.encode(each) if each else b"" for each in (run.columns, own))
-    return piece._replace(layer=layer, columns=columns, bearings=bearings)
-
-
-def _runs(left: Iterable[_Left]) -> Iterator[_Left]:
-    """Like refusals as one, unless another lies between them. So lines are read again in their own order."""
-    rows = []
-    for layer, refused in left:
-        kind = layer, gist_of(refused.cause), refused.columns
-        rows += [(layer, row, kind, refused) for row in refused.rows]
-    for _, group in groupby(sorted(rows, key=itemgetter(0, 1)), itemgetter(2)):
-        layer, _, _, first = (run := list(group))[0]
-        own = {n: each.bearings[n] for _, row, _, each in run if (n := row % FILE_ROWS) in each.bearings}
-        yield _Left(layer, first._replace(rows=sorted({each[1] for each in run}), bearings=own))
+def _cause_of(error: Exception) -> str:
+    """Whatever a line makes a reader raise, it costs only that line. A fault of the spool is not its own."""
+    if isinstance(error, sqlite3.Error):
+        raise error
+    return str(error) if isinstance(error, UserError) else f"this cannot be read ({type(error).__name__})"

@@ -23,7 +23,7 @@ from typing import Final
 from oddspan.errors import UserError
 from oddspan.feed import audit
 from oddspan.feed.ahead import AHEAD_US
-from oddspan.feed.files import POLL_S, FileSource, file_sources
+from oddspan.feed.files import POLL_S, FileSources
 from oddspan.feed.held import Held, Stage
 from oddspan.feed.link import FeedLink
 from oddspan.feed.mqtt import MqttSource, mqtt_sources
@@ -32,7 +32,7 @@ from oddspan.feed.pieces import PieceReader
 from oddspan.feed.recall import Recalls
 from oddspan.feed.recovery import RevisionCopy
 from oddspan.feed.rounds import Rounds
-from oddspan.feed.sources import FeedOptions, require_feedable
+from oddspan.feed.sources import FeedOptions, Wiring, require_feedable
 from oddspan.feed.spool import FILE, FeedSpool
 from oddspan.net.config import Cluster
 from oddspan.port.messages import StationToGateway
@@ -43,6 +43,8 @@ from oddspan.runtime.steady import boot_id, steady_s
 from oddspan.site.formats.times import SECOND_US, as_datetime, as_us
 from oddspan.site.history import History
 from oddspan.site.load import load_site
+from oddspan.site.model import Site
+from oddspan.site.settings import Declaration
 
 log = logging.getLogger(__name__)
 
@@ -64,21 +66,27 @@ class Feed:
     def __init__(
         self,
         options: FeedOptions,
+        site: Site,
         spool: FeedSpool,
         wake: Callable[[], None],
         uptime: Callable[[], tuple[str, float]] = _uptime,
     ) -> None:
         self.notices, self._spool, self._uptime = Notices(), spool, uptime
         self._held, self._options = Held(spool, self.notices), options
-        self._files = file_sources(options, spool, self.notices)
+        self._folder, self._wake = site.folder, wake
+        declared = spool.recall("sources", tuple[Declaration, ...])
+        self._wiring = Wiring(options, site.settings.sources if declared is None else declared, site.folder)
+        """By the last revision that it has heard of. It gathers whether or not any station is up."""
+        self._files = FileSources(self._wiring, spool, self.notices)
         with spool.transaction():
             if since := options.since_time:
                 spool.state.since_us = None
                 self._held.forget_before(as_us(since))
                 spool.db.execute("DELETE FROM ahead WHERE time_us < ?", (as_us(since),))
             spool.since_us = as_us(since) if since else spool.state.since_us or 0
-        self._brokers = mqtt_sources(options, spool, self.notices, wake)
-        self._sources: list[FileSource | MqttSource] = [*self._files, *self._brokers]
+        self._brokers: list[MqttSource] = []
+        self._topics: object = None
+        self._resubscribe()
         self._digest = self._vouched = b""
         self._booted_s: float | None = None
         """When this machine started, by its clock. That changes only if the clock is set."""
@@ -90,6 +98,10 @@ class Feed:
             self._revisions = RevisionCopy(spool)
         self.is_behind = False
         """Held lines are still being read again, though that holds up no round."""
+
+    @property
+    def _sources(self) -> list[FileSources | MqttSource]:
+        return [self._files, *self._brokers]
 
     @property
     def standstill(self) -> str | None:
@@ -113,6 +125,8 @@ class Feed:
         self._spool.now_us = round(now_s * SECOND_US) if self._is_sure(now_s) else None
         self._spool.boot, uptime_s = self._uptime()
         self._spool.uptime_us = round(uptime_s * SECOND_US)
+        if self._topics != self._wiring.topics:
+            self._resubscribe()
         return any([source.poll() for source in self._sources if at_once or due_s >= source.due_s])
 
     def _is_sure(self, now_s: float) -> bool:
@@ -180,6 +194,7 @@ class Feed:
         self._digest = history.digests[-1]
         state, saved_ms = self._spool.state, history.revisions[-1].saved_ms or 0
         knew_eras = bool(state.eras)
+        self._rewire(history.site.settings.sources)
         self._chart(history)
         if state.head and not knew_eras and 1000 * saved_ms >= self._rounds.cells.time_us(state.head):
             audit.begin(self._spool, state.last_loss)  # Only the log knows which revision 0.4.0 had.
@@ -187,19 +202,34 @@ class Feed:
             audit.begin(self._spool, state.last_loss)  # The eras that it had read have just been dropped.
         self._held.again()
 
+    def _rewire(self, declared: tuple[Declaration, ...]) -> None:
+        self._wiring = Wiring(self._options, declared, self._folder)
+        self._spool.remember("sources", declared)
+        self.notices.state(Wiring, next(filter(None, map(self._wiring.refusal, declared)), None))
+        self._files.rewire(self._wiring)
+
+    def _resubscribe(self) -> None:
+        for broker in self._brokers:
+            broker.close()
+            while broker.poll():
+                pass
+            self.notices.state(broker, None)
+        self._topics = self._wiring.topics
+        self._brokers = mqtt_sources(self._wiring, self._spool, self.notices, self._wake)
+
     def _chart(self, history: History) -> None:
         self._rounds.revise(history, self._heard_s)
         eras = self._rounds.eras
-        self._pieces = PieceReader(self._spool, eras, self.notices, self._held, self._lacks_warmth)
+        self._pieces = PieceReader(eras, self._wiring, self.notices, self._held, self._lacks_warmth)
 
     def _ways_to_miss(self) -> list[str]:
         """How records may have got lost while it was away."""
         broker = "the broker loses messages if it crashes, or if its queue is full"
         rotation = "if a rotated file has them, give it to the feed by its name"
-        return [broker] * bool(self._brokers) + [rotation] * any(each.was_rotated for each in self._files)
+        return [broker] * bool(self._brokers) + [rotation] * self._files.was_rotated
 
     def _lacks_warmth(self) -> bool:
-        return not (self._options.temperatures or any(each.has_temperatures for each in self._files))
+        return not (self._options.temperatures or self._files.has_temperatures)
 
     def _compare(self, history: History, voice: StationToGateway) -> None:
         """With a leader's log, which may have lost verdicts or their revisions, or gone on without it."""
@@ -228,10 +258,10 @@ class Feed:
         with self._spool.transaction():
             records, more = self._pieces.read(Stage.NEW, now_us, is_sure)
             again, self.is_behind = ([], True) if more else self._pieces.read(Stage.AGAIN, now_us, is_sure)
-            for layer, taken in records + again:
-                self._rounds.cells.take(layer, taken, now_s)
+            for layer, taken, late_s in records + again:
+                self._rounds.cells.take(layer, taken, now_s, late_s)
         self._held.tell()
-        return more or (self.is_behind and any(len(taken.times) for _, taken in again))
+        return more or (self.is_behind and bool(again))
 
     def judge(self, now_s: float, known: Names, watched: tuple[int, ...], room: int) -> bool:
         """Returns whether it has judged any round."""
@@ -276,7 +306,7 @@ async def _serve(cluster: Cluster, folder: Path, options: FeedOptions) -> None:
 
     with ExitStack() as stack:
         spool = stack.enter_context(closing(FeedSpool(folder)))
-        feed = stack.enter_context(closing(Feed(options, spool, wake)))
+        feed = stack.enter_context(closing(Feed(options, site, spool, wake)))
         link, heard_s = FeedLink(cluster, site, spool, news.set), time.monotonic()
         await link.uplink.open()
         try:

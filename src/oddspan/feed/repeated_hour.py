@@ -1,108 +1,94 @@
 """Telling autumn's two hours apart in live records whose times name no offset.
 
-A time has its second meaning if its sensor has had another record at the first, or if the first would be a
-step back. But a new file may begin with records that an earlier one had, and those keep their meaning.
-
-A held line is read again without its neighbours, so it keeps what they have shown, as its *bearing*.
+This is the one place where a line's meaning depends on the lines before it. A time has its second meaning if
+the first would be a step back for its sensors, or if they have had other values at the first. A line that
+comes again, in another file or because it was held, keeps its meaning.
 """
 
 import zlib
-from collections.abc import Mapping, Sequence
-from itertools import groupby
+from datetime import UTC, timedelta, tzinfo
 from typing import Final, NamedTuple
 
-import numpy as np
-from msgspec import Struct
+from oddspan.feed.ahead import AHEAD_US
+from oddspan.feed.spool import FeedSpool
+from oddspan.site.formats.times import SECOND_US, as_datetime
 
-from oddspan.site.formats.sources import Batch
-from oddspan.site.formats.times import SECOND_US, Times
-
-KEPT_ROWS: Final = 8
-"""Of each time in a long file."""
-LEAST_VALUES: Final = 3
-"""Fewer may well be the same in both hours."""
-_LINE: Final = -2
-"""For the checksum of a wide row's text, by which it is known though another roster reads other columns."""
-_KEPT_US: Final = 30 * 86_400 * SECOND_US
+_DAY_US: Final = 86_400 * SECOND_US
+_KEPT_US: Final = 300 * _DAY_US
 
 
-class Bearing(NamedTuple):
-    time_us: int
-    is_own: bool
-    """If the line's own time could not be read, this is the last that was read before it."""
+def nears_autumn(time_us: int, zone: tzinfo | None) -> bool:
+    """Whether summer time ends within hours of it."""
+    around = (as_datetime(time_us) + timedelta(hours=hours) for hours in (-2, 4))
+    before, after = (each.astimezone(zone or UTC).utcoffset() or timedelta() for each in around)
+    return before > after
 
 
-Bearings = Mapping[int, Bearing]
-"""By row."""
-NO_BEARINGS: Final[Bearings] = {}
+class Passage(NamedTuple):
+    """A line, and where it came."""
+
+    writer: str
+    """Stands for its sensors."""
+    text: str
+    run: str
+    """Its file, or its message. A line that steps back within one is no repeat."""
+    row: int
+    came_us: int
+    is_again: bool
+    """It has been held, and so does not follow its writer's latest."""
+    is_sound: bool
+    """Otherwise it may be damaged, and decides nothing for a sound one."""
 
 
-def bearings_of(rows: Sequence[int], times: Mapping[int, int], before_us: int, earlier: Bearings) -> Bearings:
-    """Of held rows, among those that have been given `times` and follow a record of `before_us`."""
-    found = {}
-    for row in sorted({*rows, *times}):
-        before_us = times.get(row, before_us)
-        own = Bearing(before_us, row in times)
-        found[row] = own if own.is_own else earlier.get(row, own)
-    return {row: found[row] for row in rows if found[row].time_us}
+class AutumnHours:
+    """Call `save` in each transaction."""
 
+    def __init__(self, spool: FeedSpool) -> None:
+        self._spool, self._is_saved = spool, True
+        self._lasts = spool.recall("autumn", dict[str, tuple[int, str]]) or {}
+        """For each writer and each run: the time of its last line, and that line's run."""
 
-class Trail(Struct, frozen=True):
-    """What a logger has written so far."""
+    def time_us(self, first_us: int, second_us: int, line: Passage) -> int:
+        db, time_us = self._spool.db, first_us
+        if first_us != second_us:
+            own = zlib.crc32(line.text.encode(errors="replace")), f"{line.run} {line.row}"
+            sql = "SELECT line, place, time_us, sound FROM autumn WHERE first_us = ? AND writer = ?"
+            known = db.execute(sql, (first_us, line.writer)).fetchall()
+            if kept := [each[2] for each in known if line.is_again and each[:2] == own]:
+                time_us = kept[0]
+            else:
+                had = [(text == own[0], at_us) for text, _, at_us, is_sound in known if is_sound]
+                time_us = second_us if self._is_later(first_us, second_us, line, had) else first_us
+            row = first_us, line.writer, *own, time_us, line.is_sound
+            db.execute("REPLACE INTO autumn VALUES (?, ?, ?, ?, ?, ?)", row)
+        for whose in line.writer, line.run:
+            self._lasts[f"{line.is_again} {line.is_sound} {whose}"] = time_us, line.run
+        self._is_saved = False
+        return time_us
 
-    last_us: int | None = None
-    firsts: dict[int, dict[int, int]] = {}
-    """Checksums of the first hour's rows, by their time and their last sensor, or _LINE."""
+    def _last(self, whose: str, line: Passage) -> tuple[int, str]:
+        return max(self._lasts.get(f"{line.is_again} {x} {whose}", (0, "")) for x in (True, line.is_sound))
 
-    def continued(
-        self,
-        batches: list[Batch],
-        meanings: tuple[Times, Times],
-        now_us: int,
-        slack_us: int,
-        wide: Sequence[str] | None,
-        anew: bool,
-        bearings: Bearings,
-    ) -> tuple[Times, "Trail"]:
-        """With each row's time. Clocks may differ by `slack_us`. If `anew`, these rows begin a file.
+    def _is_later(self, first_us: int, second_us: int, line: Passage, had: list[tuple[bool, int]]) -> bool:
+        """`had` has the writer's lines of this time: whether each was the same as this one, and its time."""
+        (own_us, own_run), (above_us, _) = self._last(line.writer, line), self._last(line.run, line)
+        if second_us > line.came_us + AHEAD_US:
+            return False
+        if (own_us >= first_us and own_run == line.run) or abs(above_us - second_us) <= AHEAD_US:
+            return True
+        if (True, first_us) in had:
+            return (True, second_us) in had and abs(above_us - first_us) > AHEAD_US
+        if max(own_us, above_us) > first_us - _DAY_US:
+            return own_us >= first_us or (False, first_us) in had or (True, second_us) in had
+        return line.came_us - second_us <= AHEAD_US
 
-        `wide` has the rows' lines, unless they are a long table's.
-        """
-        (first, second), times = meanings, meanings[0].copy()
-        if not len(doubtful := np.flatnonzero(first != second)):
-            is_past = times[-1] - max(self.firsts, default=0) > _KEPT_US
-            return times, Trail(int(times[-1]), {} if is_past else self.firsts)
-        rows = [
-            (int(sensors.max()), zlib.crc32(values.tobytes()))
-            for each in batches
-            for sensors, values in zip(*np.broadcast_arrays(each.sensors, each.values), strict=True)
-        ]
-        numbers = [int(row) for each in batches for row in each.rows]
-        firsts, width = dict(self.firsts), batches[0].values.shape[1]
-        for time_us, group in groupby(doubtful.tolist(), lambda index: int(first[index])):
-            run, earlier = list(group), self.firsts.get(time_us, {})
-            texts = {index: zlib.crc32(wide[index].strip().encode()) for index in run} if wide else {}
-            for index in (index for index, crc in texts.items() if crc == earlier.get(_LINE)):
-                rows[index] = max(earlier.items())
-            same = [earlier[sensor] == crc for sensor, crc in map(rows.__getitem__, run) if sensor in earlier]
-            is_repeat = anew and all(same) and len(same) * width >= LEAST_VALUES
-            own = firsts[time_us] = dict(firsts.get(time_us, {}))
-            for index in run:
-                (sensor, crc), before_us = rows[index], times[index - 1] if index else self.last_us
-                kept_us, is_own = bearings.get(numbers[index], (0, False))
-                if 0 < kept_us <= second[index]:  # A later one is from before `time_zone` was revised.
-                    before_us = max(before_us or 0, kept_us)
-                if is_own and kept_us in (time_us, second[index]):
-                    is_later = kept_us > time_us
-                elif before_us is None:
-                    is_later = now_us - second[index] <= slack_us
-                else:
-                    is_later = time_us <= before_us - slack_us * (wide is None)
-                is_later |= own.get(sensor, crc) != crc
-                if is_later and not is_repeat and second[index] <= now_us + slack_us:
-                    times[index] = second[index]
-                elif sensor >= 0 and len(own) < KEPT_ROWS:
-                    own.setdefault(sensor, crc)
-                    if wide:
-                        own.setdefault(_LINE, texts[index])
-        return times, Trail(int(times[-1]), firsts)
+    def begin_anew(self) -> None:
+        """The held lines are read again from their first."""
+        self._lasts = {key: each for key, each in self._lasts.items() if not key.startswith("True")}
+
+    def save(self, now_us: int) -> None:
+        if not self._is_saved:
+            self._lasts = {key: each for key, each in self._lasts.items() if each[0] > now_us - _KEPT_US}
+            self._spool.remember("autumn", self._lasts)
+            self._spool.db.execute("DELETE FROM autumn WHERE first_us < ?", (now_us - _KEPT_US,))
+            self._is_saved = True

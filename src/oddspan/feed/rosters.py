@@ -1,69 +1,43 @@
-"""The sensors by which a line is read: all that the site has had since the line's own time.
+"""The sensors that a logger's names stand for: all that the site has had.
 
 So a retired sensor's earlier records are read whenever they come, and its column costs later lines nothing.
 """
 
+from collections import defaultdict
 from collections.abc import Sequence
-from dataclasses import replace
-from itertools import pairwise
-from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from oddspan.site.formats.roster import Index
 from oddspan.site.model import Site
-from oddspan.site.recording import Gauges
+
+Bearers = tuple[int, ...]
+"""The sensors that have borne a name, one after another."""
 
 
-class LiveRoster(NamedTuple):
-    gauges: Gauges
-    """With the latest settings. Only its names count, and which of them share a channel."""
-    numbers: NDArray[np.int64]
-    """Of its sensors."""
-    needs_warmth: bool
-    turns: dict[str, int]
-    """By name, the earliest roster that has it. Of two that fit a column, the earlier takes it."""
-
-
-class LiveRosters:
-    """The latest has index 0. There is a further one for each revision that has ended the use of a column."""
-
+class LiveRoster:
     def __init__(self, sites: Sequence[Site]) -> None:
-        self._lasts = [
-            sites[-1],
-            *[site for site, later in pairwise(sites) if _reads_more(site, later)][::-1],
-        ]
-        self.count = len(self._lasts)
+        self.site = site = sites[-1]
+        firsts, lasts = np.full(site.sensors, len(sites)), np.full(site.sensors, -1)
+        for revision, each in enumerate(sites):
+            used = np.flatnonzero(each.measures(np.arange(each.sensors)))
+            firsts[used], lasts[used] = np.minimum(firsts[used], revision), revision
+        self._firsts, self._lasts = firsts.tolist(), lasts.tolist()
+        self.names = [*site.names[: site.sensors]]
+        self.index = Index(self.names, "sensor", "sensors.csv", lambda name: True)
+        self.in_use = {*np.flatnonzero(lasts == len(sites) - 1).tolist()}
+        self.needs_warmth = any("compensated" in each.values_are or each.settings.learning for each in sites)
+        self._namesakes = defaultdict[str, list[int]](list)
+        for sensor, name in enumerate(self.names):
+            self._namesakes[name.casefold()].append(sensor)
 
-    def of(self, revisions: NDArray[np.int64]) -> NDArray[np.int64]:
-        return np.searchsorted([-site.revision for site in self._lasts], -revisions, "right") - 1
+    def bearers(self, found: Sequence[int]) -> Bearers:
+        """The first of the sensors that fit a name has it. Another has it only before or after that one."""
+        own, fitting = found[0], (x for each in found for x in self._namesakes[self.names[each].casefold()])
+        first, last = self._firsts[own], self._lasts[own]
+        others = (x for x in fitting if x != own and (self._lasts[x] < first or self._firsts[x] > last))
+        return tuple(sorted(dict.fromkeys([own, *others]), key=self._lasts.__getitem__))
 
-    def roster(self, index: int) -> LiveRoster:
-        sites, sensors = self._lasts[: index + 1], dict[str, tuple[int, int]]()
-        turns = dict[str, int]()
-        for turn, site in enumerate(sites):
-            assert site.gauges
-            names = site.gauges.names
-            numbers, listed = [*map(site.number, names)], Index(names, "sensor", "sensors.csv")
-            # A later name that is only spelt anew must not take the column of the sensor of that time.
-            later = {name: own for name, own in sensors.items() if listed.get(name) is None}
-            own = zip(numbers, site.lanes_of(numbers).tolist(), strict=True)
-            sensors = dict(zip(names, own, strict=True)) | later
-            turns |= dict.fromkeys(names, turn)
-        latest = sites[0].gauges
-        assert latest
-        (chosen, lanes), none = np.array([*sensors.values()]).T, np.zeros(len(sensors))
-        roster = replace(latest.roster, names=[*sensors], channel_of=lanes, zero=none, per_kelvin=none)
-        return LiveRoster(latest._replace(roster=roster), chosen, any(map(_needs_warmth, sites)), turns)
-
-
-def _needs_warmth(site: Site) -> bool:
-    return "compensated" in site.values_are or bool(site.settings.learning)
-
-
-def _reads_more(site: Site, later: Site) -> bool:
-    sensors = np.arange(site.sensors)
-    return (site.in_use(sensors) > later.in_use(sensors)).any().item() or _needs_warmth(site) > _needs_warmth(
-        later
-    )
+    def bearer(self, bearers: Bearers, revision: int) -> int:
+        """The first that is in use from that revision on, or else -1."""
+        return next((each for each in bearers if self._lasts[each] >= revision), -1)

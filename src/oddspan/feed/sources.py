@@ -1,16 +1,27 @@
-"""What a feed is asked to follow, as its command line says it."""
+"""What a feed is asked to follow, as its command line and the site's `[sources]` say it."""
 
+import glob
 import os
+import re
 import ssl
+from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from datetime import datetime
+from fnmatch import fnmatchcase
+from functools import cached_property
 from pathlib import Path
 from typing import Final
 
+from paho.mqtt.client import topic_matches_sub
+
 from oddspan.errors import UserError
+from oddspan.feed.spool import Layer
 from oddspan.runtime.files import write_whole
 from oddspan.site.brokers import Broker
+from oddspan.site.load import load_settings
 from oddspan.site.model import Site
+from oddspan.site.settings import Declaration
 
 PASSWORD: Final = "ODDSPAN_MQTT_PASSWORD"
 
@@ -51,14 +62,17 @@ class FeedOptions:
             return self.password_file.read_text("utf-8-sig", "replace").rstrip("\r\n")
         return os.environ.get(PASSWORD)
 
-    def check(self) -> None:
+    def check(self, declared: Sequence[Declaration] = ()) -> None:
         """Raises UserError. A file may be yet to come, but its folder must be there."""
+        if not (self.readings or declared):
+            raise UserError("name a SOURCE, or declare one in site.toml, as `oddspan add-source` does")
         for source in self.readings + self.temperatures:
-            if not Broker.of(source) and not Path(source).parent.is_dir():
+            if not (Broker.of(source) or is_a_glob(source) or Path(source).parent.is_dir()):
                 raise UserError(f"cannot follow {source}: there is no folder {Path(source).parent}")
-        if self.password_file and not any(broker.user for broker in self.brokers):
+        brokers = [*self.brokers, *(Broker.at(each.topic) for each in declared if each.topic)]
+        if self.password_file and not any(broker.user for broker in brokers):
             raise UserError("--password-file needs a broker with a user, as in mqtts://USER@HOST/TOPIC")
-        if any(broker.scheme == "mqtts" for broker in self.brokers):
+        if any(broker.scheme == "mqtts" for broker in brokers):
             tls_context(self)
         elif self.ca_file or self.client_certificate:
             raise UserError("--ca-file and --client-certificate need a source that begins with mqtts://")
@@ -81,6 +95,90 @@ class FeedOptions:
         for option, path in zip(("password-file", "ca-file", "client-certificate"), paths, strict=True):
             arguments += [f"--{option}={path.absolute()}"] if path else []
         return arguments + [f"--from={self.since}"] * bool(self.since)
+
+
+class Wiring:
+    """`declared` has a revision's sources, and `folder` is this machine's copy of the site.
+
+    Whoever may revise a site must not thereby read this machine's other files, or be sent its password. So a
+    revision leads only to the brokers, and into the folders, that the command line or that copy names.
+    """
+
+    def __init__(self, options: FeedOptions, declared: Sequence[Declaration], folder: Path) -> None:
+        self.options, self.declared, self._folder = options, declared, folder
+        named = [x if Broker.of(x) else os.path.abspath(x) for x in options.readings + options.temperatures]
+        with suppress(UserError):
+            named += (x for own in load_settings(folder).sources for x in (own.topic, *self.globs(own)) if x)
+        self._places = {os.path.realpath(folder), *map(_place, named)}
+
+    def globs(self, declared: Declaration) -> list[str]:
+        home = glob.escape(os.path.abspath(self._folder))
+        return [os.path.normpath(os.path.join(home, each)) for each in declared.paths]
+
+    def refusal(self, declared: Declaration) -> str | None:
+        for place in map(_place, [declared.topic] if declared.topic else self.globs(declared)):
+            if not any(f"{place}/".startswith(f"{each.rstrip('/')}/") for each in self._places):
+                cure = f"declare it in {self._folder / 'site.toml'} too, and restart the feed"
+                return f"[sources.{declared.name}] is not followed, as only a revision names {place}; {cure}"
+        return None
+
+    @property
+    def followed(self) -> list[Declaration]:
+        return [each for each in self.declared if not self.refusal(each)]
+
+    @cached_property
+    def topics(self) -> dict[tuple[Layer, str], tuple[Broker, str | None]]:
+        """By layer and address, each with its client id if that is declared."""
+        given = zip(Layer, (self.options.readings, self.options.temperatures), strict=True)
+        own = [(layer, Broker.of(source), None) for layer, sources in given for source in sources]
+        declared = [(layer_of(x), Broker.at(x.topic), x.client_id) for x in self.followed if x.topic]
+        return {(layer, str(broker)): (broker, name) for layer, broker, name in (*own, *declared) if broker}
+
+    @staticmethod
+    def source_of(declared: Declaration) -> str:
+        return f"[sources.{declared.name}]"
+
+    def owner(self, origin: str, is_a_topic: bool, source: str) -> str:
+        """The name of the declared source that has this file or topic, if any. The first that fits counts."""
+        for each in self.declared:
+            if is_a_topic:
+                if each.topic and topic_matches_sub(Broker.at(each.topic).topic, origin):
+                    return each.name
+            elif any(fits(os.path.abspath(origin), pattern) for pattern in self.globs(each)):
+                return each.name
+        return next((each.name for each in self.declared if self.source_of(each) == source), "")
+
+    def is_sole(self, layer: Layer) -> bool:
+        """Whether one file is its only undeclared source, so that all of `[readings]` is meant for that."""
+        first, *others = [*(self.options.readings, self.options.temperatures)[layer], ""]
+        return len(others) == 1 and not (Broker.of(first) or os.path.isdir(first) or is_a_glob(first))
+
+
+def layer_of(declared: Declaration) -> Layer:
+    return Layer[declared.quantity.upper()]
+
+
+def is_a_glob(path: str) -> bool:
+    return glob.escape(path) != path and not os.path.lexists(path)
+
+
+def fits(path: str, pattern: str) -> bool:
+    def fit(parts: list[str], patterns: list[str]) -> bool:
+        if not (parts and patterns):
+            return not parts and not patterns
+        if patterns[0] == "**":
+            return fit(parts, patterns[1:]) or fit(parts[1:], patterns) or len(patterns) == 1
+        return fnmatchcase(parts[0], patterns[0]) and fit(parts[1:], patterns[1:])
+
+    return fit(path.split("/"), pattern.split("/"))
+
+
+def _place(source: str) -> str:
+    """A topic's broker, or the folder in which all of a path's files lie."""
+    if broker := Broker.of(source):
+        return str(broker._replace(user=None, topic="")).rstrip("/")
+    fixed = re.split(r"[*?]|\[(?![\[*?]\])", source)[0].replace("[[]", "[")
+    return os.path.realpath(fixed if fixed == source and os.path.isdir(fixed) else os.path.dirname(fixed))
 
 
 def tls_context(options: FeedOptions) -> ssl.SSLContext:

@@ -14,19 +14,18 @@ from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from enum import IntEnum
 from pathlib import Path
-from typing import Final, NamedTuple, TypeVar
+from typing import Any, Final, NamedTuple, TypeVar
 
 from msgspec import Struct, field, msgpack
 
 from oddspan.errors import UserError
-from oddspan.feed.repeated_hour import Trail
 from oddspan.port.names import CLOCK_BITS, Names, RoundName
 
 FILE: Final = "feed.sqlite"
 FILE_ROWS: Final = 1 << 32
 """Each file that takes another's place goes on in its stream, at the next multiple of this row."""
-MESSAGE, RECORDS = 0, -1
-"""In place of a stream: a message as it came, and lines that `messages.py` has made of one."""
+MESSAGE: Final = 0
+"""In place of a stream."""
 _FIRST_SCHEMA: Final = """
 CREATE TABLE state (body BLOB);
 CREATE TABLE cursors (
@@ -140,6 +139,18 @@ _SCHEMAS: Final = (
     CREATE INDEX with_extremes ON peaks (place) WHERE extremes != x'';
     CREATE TABLE peak_verdicts (place INTEGER, verdict BLOB);
     """,
+    """
+    UPDATE pieces SET stream = 0 WHERE stream = -1;
+    UPDATE pieces SET bearings = x'';
+    ALTER TABLE pieces RENAME bearings TO rows;
+    CREATE TABLE pins (
+        source TEXT, layer INTEGER, form TEXT, terms BLOB, body BLOB, UNIQUE (source, layer, form)
+    );
+    CREATE TABLE autumn (
+        first_us INTEGER, writer TEXT, line INTEGER, place TEXT, time_us INTEGER, sound INTEGER,
+        UNIQUE (first_us, writer, line, place)
+    );
+    """,
 )
 """Each leads from the version before to its own. The first is that of 0.4.0."""
 
@@ -169,8 +180,8 @@ class Piece(NamedTuple):
     """The file or folder that the feed was given."""
     columns: bytes = b""
     """If only some columns are still to be read, their indices."""
-    bearings: bytes = b""
-    """Of held lines around autumn's repeated hour."""
+    rows: bytes = b""
+    """If only some of a message's records are still to be read, their numbers."""
     boot: str = ""
     uptime_us: int = 0
     """When it came, by the clock that nobody can set."""
@@ -193,14 +204,6 @@ class Session(Struct):
     source: str
     begun: bool = False
     """The broker has confirmed its subscription."""
-
-
-class Habits(Struct):
-    """What a logger's earlier lines have proved, and the next may be unable to."""
-
-    decimal_mark: str | None = None
-    date_order: str | None = None
-    trail: Trail = Trail()
 
 
 def draw_id() -> int:
@@ -237,9 +240,8 @@ class FeedState(Struct):
     known: Names = ()
     serial: int = 0
     """Of the next verdict."""
-    habits: dict[int, Habits] = field(default_factory=dict)
+    habits: dict[int, dict[str, Any]] = field(default_factory=dict)
     """As 0.4.0 left them, by a checksum of the header."""
-    habits_until_us: int | None = None
     sessions: list[Session] = []
 
     @property
@@ -272,11 +274,20 @@ class FeedSpool:
         (version,) = self.db.execute("PRAGMA user_version").fetchone()
         if version > len(_SCHEMAS):
             raise UserError(f"{self.path} is from a later version of oddspan; upgrade this one")
+        if 0 < version < len(_SCHEMAS):
+            self._copy_to(self.path.with_name(f"feed-before-upgrade-{version}.sqlite"))
         for number, script in enumerate(_SCHEMAS[version:], version + 1):
             self.db.executescript(f"BEGIN; {script} PRAGMA user_version = {number}; COMMIT;")
         self._stored: bytes = (self.db.execute("SELECT body FROM state").fetchone() or (b"",))[0]
         with self.transaction():
             self.state = msgpack.decode(self._stored, type=FeedState) if self._stored else FeedState()
+
+    def _copy_to(self, path: Path) -> None:
+        """It has the only copy of unsaved records, so none must rest on a migration alone."""
+        if not path.exists():
+            with closing(sqlite3.connect(draft := path.with_suffix(".part"))) as copy:
+                self.db.backup(copy)
+            draft.rename(path)
 
     @contextmanager
     def transaction(self) -> Iterator[None]:

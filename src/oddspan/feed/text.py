@@ -4,6 +4,7 @@ import bz2
 import codecs
 import gzip
 import hashlib
+import io
 import json
 import lzma
 import os
@@ -19,6 +20,14 @@ PIECE_BYTES: Final = 1 << 18
 LONGEST_LINE_BYTES: Final = 1 << 26
 MARK_BYTES: Final = 1024
 UNPACKERS: Final[dict[str, Callable[[Path], Any]]] = {".gz": gzip.open, ".bz2": bz2.open, ".xz": lzma.open}
+
+
+def lines_of(text: str) -> list[str]:
+    return io.StringIO(text, newline="").readlines()
+
+
+def printable(path: str) -> str:
+    return os.fsencode(path).decode(errors="replace")
 
 
 def version_of(stat: os.stat_result) -> tuple[int, ...]:

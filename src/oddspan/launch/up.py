@@ -68,7 +68,8 @@ def serving(site: Site, folder: Path, options: UpOptions, tell: Callable[[str], 
             tell(warning)
         for note in history.unknown_names():
             tell(f"Note: {note}")
-        feed = options.feed.arguments(folder / "mqtt-password") if options.feed else []
+        own = [f"--site={site.folder.absolute()}"]  # It may declare all of the feed's sources.
+        feed = own + options.feed.arguments(folder / "mqtt-password") if options.feed else []
         if not feed:
             stated = answer_for(history, folder, cluster, options.from_record, tell, options.rewind)
             cluster = structs.replace(

@@ -85,6 +85,11 @@ def _joined_with_half(*cells: str) -> str:
     return time if half[1] in halves else _joined(*cells)
 
 
+def joined_time(cells: Sequence[str], stated: ReadingsSettings) -> str:
+    """Takes a record's cells of a clock that has several columns."""
+    return (_joined if "%I" in (stated.time_format or "") else _joined_with_half)(*cells)
+
+
 class Written:
     """Times as a file writes them, numbered as they are met.
 
@@ -169,8 +174,9 @@ class ReadingsSource(ABC):
 
     def numbered(self, *parts: list[str]) -> NDArray[np.int64]:
         """Takes the cells of the clock's columns."""
-        join = _joined if "%I" in (self.stated.time_format or "") else _joined_with_half
-        return self.stamps.numbered(list(map(join, *parts)) if len(parts) > 1 else parts[0] if parts else [])
+        if len(parts) > 1:
+            return self.stamps.numbered([joined_time(x, self.stated) for x in zip(*parts, strict=True)])
+        return self.stamps.numbered(parts[0] if parts else [])
 
     def unused(self) -> list[str]:
         keys, stated = self.needless, self.stated
@@ -187,7 +193,7 @@ class CsvSource(ReadingsSource):
         if (kind := logger_format(path)) and not (kind == "TOA5" and holds_temperatures(path)):
             cure = "move it out of the site, and give it to `oddspan import-toa5`"
             raise UserError(f"{path} is a logger's {kind} file; {cure}")
-        self._table = table = Records(path, stated, lambda cells: header_rank(cells, sensors, stated))
+        self.table = table = Records(path, stated, lambda cells: header_rank(cells, sensors, stated))
         super().__init__(path, table.header, next(iter(table.sample), []), sensors, stated)
         columns = self.columns
         clock = None if columns.by_rows else columns.clock[0] if columns.clock else columns.round
@@ -200,7 +206,7 @@ class CsvSource(ReadingsSource):
     def batches(self) -> Iterator[Batch]:
         columns = self.columns
         headings = [self.header[column] for column in columns.values]
-        for rows in self._table.batches():
+        for rows in self.table.batches():
             own = (
                 rows.look_up("sensor", self.find)[:, None]
                 if columns.long
@@ -212,8 +218,8 @@ class CsvSource(ReadingsSource):
             for column in columns.units:
                 self._row_units.update(zip(rows.text("sensor"), rows.at(column), strict=True))
             yield Batch(rows.numbers, rounds, stamps, own, values.T)
-        self.notices += self._table.notices
-        first = zones_in(list(chain.from_iterable(self._table.titles)))
-        for row, title in self._table.later_titles.items():
+        self.notices += self.table.notices
+        first = zones_in(list(chain.from_iterable(self.table.titles)))
+        for row, title in self.table.later_titles.items():
             if (zones := zones_in(title)) - first:
                 self.other_zones[row] = zones ^ first

@@ -1,0 +1,146 @@
+"""The rows that have been read together become records, by the revisions of their own times."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from oddspan.errors import UserError
+from oddspan.feed.ahead import AheadRecords
+from oddspan.feed.cells import Taken
+from oddspan.feed.eras import Eras
+from oddspan.feed.layout import Fault, Outlet, Row
+from oddspan.feed.notices import Notices
+from oddspan.feed.rosters import LiveRoster
+from oddspan.feed.spool import Layer
+from oddspan.site.formats.units import unit_of
+from oddspan.site.temperatures import plausible
+
+Ints = NDArray[np.int64]
+
+
+class SourcedRecords(NamedTuple):
+    layer: int
+    taken: Taken
+    late_s: float | None
+    """Their source's lateness."""
+
+
+class RowIntake:
+    """Under one history. A row is known by its *line*, which counts those that are added."""
+
+    def __init__(self, eras: Eras, roster: LiveRoster, notices: Notices) -> None:
+        self._eras, self._roster, self._notices = eras, roster, notices
+        self._numbers: dict[Outlet, int] = {}
+        self._outlets: list[Outlet] = []
+        self._last: tuple[object, list[int]] = None, []
+        self._fitting: dict[tuple[int, str, int], str] = {}
+        """By sensor, label and revision: why that unit is not its channel's, or else nothing."""
+        self._changes = eras.units.changes
+        self._clear()
+
+    def _clear(self) -> None:
+        self._times, self._counts, self._cells = list[int](), list[int](), list[int]()
+        self._values, self._doubts = list[float](), dict[int, str]()
+
+    def add(self, time_us: int, row: Row) -> None:
+        if row.outlets is not self._last[0]:
+            self._last = row.outlets, [*map(self._number, row.outlets)]
+        for index, cause in row.doubts.items():
+            self._doubts[len(self._values) + index] = cause
+        self._times.append(time_us)
+        self._counts.append(len(row.values))
+        self._cells += self._last[1]
+        self._values += row.values
+
+    def _number(self, outlet: Outlet) -> int:
+        if (number := self._numbers.setdefault(outlet, len(self._outlets))) == len(self._outlets):
+            self._outlets.append(outlet)
+        return number
+
+    def finish(self, ahead: AheadRecords) -> tuple[list[SourcedRecords], list[tuple[int, Fault]]]:
+        """With the faults, each after its line."""
+        lines = np.repeat(np.arange(len(self._times)), self._counts)
+        times, values = np.array(self._times, np.int64), np.array(self._values, np.float64)
+        revisions, count = self._eras.revisions(times)[lines], len(self._eras.sites)
+        keys, kinds = np.unique(np.array(self._cells, np.int64) * count + revisions, return_inverse=True)
+        outlets = [self._outlets[key] for key in (keys // count).tolist()]
+        own = [
+            self._roster.bearer(x.bearers, n) for x, n in zip(outlets, (keys % count).tolist(), strict=True)
+        ]
+        sensors, layers = (np.array(each, np.int64)[kinds] for each in (own, [x.layer for x in outlets]))
+        times, values, doubts = times[lines], np.where(np.isfinite(values), values, np.nan), self._doubts
+        self._clear()
+        faults, kept = list[tuple[int, Fault]](), sensors >= 0
+        for layer in Layer:
+            if len(cells := np.flatnonzero(layers == layer)):
+                unfit = ahead.unfit(
+                    layer, self._roster.names, sensors[cells], times[cells], values[cells], lines[cells]
+                )
+                faults += ((line, Fault(cause)) for line, cause in unfit.items())
+                kept &= ~np.isin(lines, [*unfit])
+        present, firsts = np.unique(kinds[kept], return_index=True)
+        labelled = [
+            (own[n], outlets[n].label, int(keys[n] % count)) for n in present[np.argsort(firsts)].tolist()
+        ]
+        self._check_units([each for each in labelled if each[1]])
+        causes = [
+            self._fitting.get((x, each.label, n), "")
+            for x, each, n in zip(own, outlets, (keys % count).tolist(), strict=True)
+        ]
+        for cell in np.flatnonzero(kept & np.array([*map(bool, causes)], bool)[kinds]).tolist():
+            faults.append((int(lines[cell]), Fault(causes[kinds[cell]], (outlets[kinds[cell]].column,))))
+            kept[cell] = False
+        codes = {label: self._eras.units.code(label) for label in {each.label for each in outlets}}
+        labels = np.array([codes[each.label] for each in outlets], np.uint16)[kinds]
+        taken, is_read = (
+            Taken(times, sensors, plausible(values), labels, np.full(len(values), np.nan)),
+            kept & (layers == Layer.READINGS),
+        )
+        taken.values[is_read] = self._eras.in_range(
+            Taken._make(each[is_read] for each in taken._replace(values=values))
+        )
+        taken.blanked[is_read] = np.where(np.isnan(taken.values), values, np.nan)[is_read]
+        for cell, cause in doubts.items():
+            # Outside the range, a marker is no reading in any case.
+            if kept[cell] and (np.isnan(values[cell]) or not np.isnan(taken.values[cell])):
+                faults.append((int(lines[cell]), Fault(cause, (outlets[kinds[cell]].column,))))
+            kept[cell] &= not np.isnan(values[cell])
+            taken.values[cell] = taken.blanked[cell] = np.nan
+        return [*self._deliveries(taken, kept, outlets, kinds)], faults
+
+    def _deliveries(
+        self, taken: Taken, kept: NDArray[np.bool_], outlets: list[Outlet], kinds: Ints
+    ) -> Iterator[SourcedRecords]:
+        ways = [(each.layer, each.late_s) for each in outlets]
+        for way in sorted({*ways}, key=lambda way: (way[0], way[1] or 0)):
+            if (own := kept & np.array([each == way for each in ways])[kinds]).any():
+                yield SourcedRecords(way[0], Taken._make(each[own] for each in taken), way[1])
+
+    def _check_units(self, labelled: list[tuple[int, str, int]]) -> None:
+        """In the order in which they came, as a channel without a unit of its own takes the first."""
+        units, groups = self._eras.units, defaultdict[tuple[str, int], list[int]](list)
+        if self._changes != units.changes:
+            self._fitting, self._changes = {}, units.changes
+        for sensor, label, revision in labelled:
+            if unit_of(label) and (sensor, label, revision) not in self._fitting:
+                groups[label, revision].append(sensor)
+        for (label, revision), sensors in groups.items():
+            if cause := self._objection(sensors, label, revision):
+                self._fitting |= {
+                    (x, label, revision): self._objection([x], label, revision) for x in sensors
+                }
+            else:
+                self._fitting |= {(x, label, revision): cause for x in sensors}
+
+    def _objection(self, sensors: list[int], label: str, revision: int) -> str:
+        try:
+            named = [(self._roster.names[sensor], label) for sensor in sensors]
+            for notice in self._eras.units.require(Path(), named, revision):
+                self._notices.warn(notice)
+        except UserError as error:
+            return str(error).removeprefix(f"{Path()}: ")
+        return ""

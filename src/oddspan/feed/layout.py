@@ -1,0 +1,354 @@
+"""How the rows under one header are read. That depends on their declaration, and on nothing that came before.
+
+A JSON record's header is its keys. Each column is a sensor's, or has a role, or is ignored. Any other holds
+its row, as it may say that a value is bad, or is another quantity.
+"""
+
+import json
+import re
+import zlib
+from collections.abc import Iterator, Sequence
+from fnmatch import fnmatchcase
+from functools import cached_property, lru_cache
+from pathlib import Path
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from oddspan.errors import UserError
+from oddspan.feed.meanings import Cell, HabitsOf, Moment, NumberReader, TimeReader
+from oddspan.feed.rosters import Bearers, LiveRoster
+from oddspan.feed.spool import Layer
+from oddspan.site.formats.columns import role, sensor_and_unit, temperature_unit
+from oddspan.site.formats.logger_file import FP2_LIMIT, LONG_NAN, field_names
+from oddspan.site.formats.markers import Markers
+from oddspan.site.formats.roster import Index
+from oddspan.site.formats.sources import joined_time
+from oddspan.site.formats.text import shown
+from oddspan.site.formats.times import SECOND_US
+from oddspan.site.formats.units import (
+    is_other_than_celsius,
+    known_units,
+    require_one_unit,
+    units_among,
+)
+from oddspan.site.settings import SLOTS_PER_SECOND, Declaration, ReadingsSettings, how_to_add, how_to_set
+
+KEPT_PLANS: Final = 1 << 17
+NEAR: Final = 10
+"""A row's other values within this much of a marker's number show that it is a reading."""
+
+
+class Header(NamedTuple):
+    cells: tuple[str, ...]
+    under: tuple[tuple[str, ...], ...] = ()
+    """The rows that describe its columns."""
+    logger: tuple[str, ...] = ()
+    """A Campbell logger's station and serial number."""
+
+
+class Outlet(NamedTuple):
+    """Where a cell's value goes."""
+
+    column: int
+    layer: int
+    bearers: Bearers
+    label: str
+    """Of its unit."""
+    late_s: float | None
+    beside: int
+    """For a row's own temperature, the column of the reading that it belongs to."""
+
+
+class Fault(NamedTuple):
+    cause: str
+    columns: tuple[int, ...] = ()
+    """If the row's others are read."""
+
+
+class Row(NamedTuple):
+    outlets: Sequence[Outlet]
+    values: list[float]
+    faults: list[Fault]
+    doubts: dict[int, str]
+    """By index, the causes of the values that are held: NaN if it has two meanings, or else a marker."""
+
+
+class _Plan(NamedTuple):
+    outlets: list[Outlet]
+    faults: list[tuple[int, Fault]]
+    """Each counts if that column's cell is filled."""
+
+
+class ColumnLayout:
+    """`doubts` has the columns of an undeclared table that cannot be read, with their causes."""
+
+    def __init__(
+        self, declared: Declaration, header: Header, roster: LiveRoster, doubts: dict[int, str] | None = None
+    ) -> None:
+        self.declared, self.header, self._roster, self._doubts = declared, header, roster, doubts or {}
+        self._stated = stated = declared.stated
+        self._site = site = roster.site.settings.readings
+        self._layer = Layer[declared.quantity.upper()]
+        given = stated.headings or {}
+        self.headings = [given.get(n, cell) for n, cell in enumerate(header.cells, 1)]
+        self.clock = [*map(self._column, stated.time_column or ["TIMESTAMP" if header.logger else "time"])]
+        roles = declared.sensor_column, declared.value_column, declared.unit_column
+        self.sensor, self.value, self._unit = (None if x is None else self._column(x) for x in roles)
+        self._warmth = self._find(declared.temperature_column)
+        self._only = {self._column(key): {*map(_text, cells)} for key, cells in declared.only.items()}
+        blanked = (n - 1 for n, cell in given.items() if not cell and n - 1 not in self._doubts)
+        taken = {*self.clock, self.sensor, self.value, self._unit, self._warmth, *self._only, *blanked}
+        self._others = [n for n in range(len(self.headings)) if n not in taken]
+        self.width = max(n for n, cell in enumerate(self.headings, 1) if cell or n - 1 in self.clock)
+        self._renamed = Index([*declared.sensors, *declared.thermometers], "name", "its declaration")
+        self.plan = lru_cache(KEPT_PLANS)(self._planned)
+        self.notices: list[str] = []
+        self.fed: set[str] = set()
+        self.mark = zlib.crc32(repr((header.cells, header.logger)).encode())
+        usual = ReadingsSettings() if declared.name else site.of_temperatures if self._layer else site
+        has_no_thousands = declared.separator == "," and (header.logger or declared.header or self._layer)
+        own = ReadingsSettings() if has_no_thousands else usual
+        self.numbers = NumberReader(stated, own, declared.separator == ",")
+        named = [n for n in self.clock if role(self.headings[n]) != "half"]
+        label = [x for n in named for x in (self.headings[n], *units_among(self._under(n), stated)[:1]) if x]
+        self._times = TimeReader(
+            stated, usual, label, roster.site.round_slots * SECOND_US // SLOTS_PER_SECOND
+        )
+        numbers = [x for x in stated.missing or () if not isinstance(x, str)]
+        own_markers = [FP2_LIMIT, -FP2_LIMIT, LONG_NAN] * bool(header.logger)
+        self._missing = _in_both_widths([*numbers, *{*own_markers}.difference(stated.not_missing or ())])
+        self._doubted = _in_both_widths(stated.doubted)
+
+    def _find(self, key: str | int | None) -> int | None:
+        if isinstance(key, int):
+            return key - 1 if 0 < key <= len(self.headings) else None
+        found = [n for n, cell in enumerate(self.headings) if key and cell.casefold() == key.casefold()]
+        if len(found) > 1:
+            raise UserError(f"the column {key!r} appears twice")
+        return found[0] if found else None
+
+    def _column(self, key: str | int) -> int:
+        if (column := self._find(key)) is None:
+            raise UserError(f"it has no {key!r}, but {', '.join(map(shown, self.headings[:8]))}")
+        return column
+
+    def _under(self, column: int) -> list[str]:
+        return [row[column].strip() for row in self.header.under if column < len(row)]
+
+    # Which sensor each cell belongs to
+
+    def ignores(self, name: str) -> bool:
+        own = self._stated.ignore or ()
+        return (
+            name in own or name in (self._site.ignore or ()) or any(fnmatchcase(name, each) for each in own)
+        )
+
+    def _planned(self, name: str | None, unit: str) -> _Plan:
+        """For the rows that have this name in `sensor_column`, and this unit in `unit_column`."""
+        plan = _Plan([], [])
+        if self.value is not None:
+            self._add(plan, self.value, [name or ""], [unit, *self._value_labels], is_heading=False)
+        for column in self._others:
+            cell = self.headings[column]
+            if self.value is not None:
+                self._leave(plan, column, [cell])
+            elif column in self._doubts:
+                plan.faults.append((column, Fault(self._doubts[column], (column,))))
+            else:
+                names = field_names(logger[0], logger[1], cell) if (logger := self.header.logger) else [cell]
+                self._add(plan, column, [f"{name}.{cell}"] * bool(name) + [*names], [unit], is_heading=True)
+        own = [each for each in plan.outlets if each.layer == Layer.READINGS]
+        for each in own if self._warmth is not None else ():
+            assert self._warmth is not None
+            labels = [temperature_unit(self.headings[self._warmth].rpartition(".")[2]) or ""]
+            labels = [each.strip("_ ([") for each in labels]
+            self._add_warmth(plan, self._warmth, [each.bearers], labels, each.column)
+        if self.value is None:
+            try:
+                self._settle_units(plan)
+                self._refuse_twins(plan)
+            except UserError as error:
+                plan.faults.append((self.clock[0], Fault(str(error))))
+        return plan
+
+    @cached_property
+    def _value_labels(self) -> list[str]:
+        assert self.value is not None
+        heading = self.headings[self.value]
+        return [temperature_unit(heading) or sensor_and_unit(heading, Index(["value"], "", ""))[1]]
+
+    def _add(self, plan: _Plan, column: int, names: list[str], labels: list[str], is_heading: bool) -> None:
+        def look_up(index: Index, names: list[str]) -> list[tuple[int, str]]:
+            found = (sensor_and_unit(x, index) if is_heading else (index.get(x), "") for x in names)
+            return [(number, label) for number, label in found if number is not None]
+
+        declared, index, layer = self.declared, self._roster.index, self._layer
+        found = [look_up(index, names)]
+        for number, label in look_up(self._renamed, names)[:1]:
+            key = self._renamed_keys[number]
+            layer = Layer.TEMPERATURES if key in declared.thermometers else layer
+            own = declared.thermometers.get(key) or [*filter(None, [declared.sensors.get(key)])]
+            if lacking := [each for each in own if index.get(each) is None]:
+                return self._leave(plan, column, lacking, is_a_sensor=True)
+            found = [[(index.find(each), label)] for each in own]
+        if not all(found):
+            return self._leave(plan, column, names, is_a_sensor=not is_heading)
+        bearers = [self._bearers([number for number, _ in each]) for each in found]
+        labels = [*labels, *(each[0][1] for each in found)]
+        if layer == Layer.TEMPERATURES:
+            return self._add_warmth(plan, column, bearers, labels, column)
+        label = self._label(column, labels)
+        plan.outlets.extend(Outlet(column, layer, x, label, declared.late_seconds, column) for x in bearers)
+
+    def _bearers(self, found: list[int]) -> Bearers:
+        """A sensor with a shorter name has the logger's earlier records only if this logger has fed it."""
+        names = self._roster.names
+        self.fed.add(names[found[0]])
+        return self._roster.bearers([each for each in found if names[each] in self.fed])
+
+    @cached_property
+    def _renamed_keys(self) -> list[str]:
+        return [*self.declared.sensors, *self.declared.thermometers]
+
+    def _label(self, column: int, labels: list[str], default: bool = True) -> str:
+        own = [x for x in (*labels, *self._under(column), self.declared.unit * default)]
+        return "".join(
+            units_among([x for x in own if x not in (self._site.ignore_units or ())], self._stated)[:1]
+        )
+
+    def _add_warmth(
+        self, plan: _Plan, column: int, whose: list[Bearers], labels: list[str], beside: int
+    ) -> None:
+        label = self._label(column, labels, self._layer == Layer.TEMPERATURES)
+        if not is_other_than_celsius(label):
+            late_s = self.declared.late_seconds
+            plan.outlets.extend(Outlet(column, Layer.TEMPERATURES, x, "", late_s, beside) for x in whose)
+        elif self._roster.needs_warmth:
+            cause = f"{shown(self.headings[column])} is in {label}, and no unit is converted; send °C"
+            plan.faults.append((column, Fault(cause, (column,))))
+
+    def _leave(self, plan: _Plan, column: int, names: list[str], is_a_sensor: bool = False) -> None:
+        """A column or a name that is no sensor's."""
+        name = names[-1]
+        if any(map(self.ignores, [*names, name.rpartition(" (")[0] or name, re.split(r"[.\[]", name)[0]])):
+            return
+        if is_a_sensor or any(name == x or fnmatchcase(name, x) for x in self.declared.spare):
+            fault = Fault(f"{self._roster.index.why_not(name)}; {self._how_to_pass(name)}", (column,))
+        elif not name:
+            cure = how_to_add(self._stated, headings={column + 1: ""})
+            fault = Fault(f"column {column + 1} has no heading; to pass it over, {cure}")
+        else:
+            fault = Fault(self._objection(name, "is neither mapped nor ignored"))
+        plan.faults.append((column, fault))
+
+    def _settle_units(self, plan: _Plan) -> None:
+        """Beside a label that is no unit, `N` and `in` are places."""
+        site, roster = self._roster.site, self._roster
+        own = [(x.bearers[-1], x.label) for x in plan.outlets if x.label and x.bearers[-1] in roster.in_use]
+        if own:
+            channels = dict(zip(dict(own), site.channel_names(np.array([*dict(own)])).tolist(), strict=True))
+            named = ((channels[sensor], roster.names[sensor], label) for sensor, label in own)
+            self.notices += require_one_unit(Path("its header"), named, self._stated)
+            known = known_units(own, lambda sensor: hash(channels[sensor]), self._stated)
+            places = {*own}.difference((sensor, label) for label in known for sensor in known[label])
+            plan.outlets[:] = (
+                x._replace(label="") if (x.bearers[-1], x.label) in places else x for x in plan.outlets
+            )
+
+    def _refuse_twins(self, plan: _Plan) -> None:
+        firsts = dict[tuple[int, Bearers], int]()
+        for each in plan.outlets:
+            if (first := firsts.setdefault((each.layer, each.bearers), each.column)) != each.column:
+                cure = f"to pass one over, {how_to_add(self._stated, headings={each.column + 1: ''})}"
+                both = f"{shown(self.headings[first])} and {shown(self.headings[each.column])}"
+                raise UserError(f"{both} are of the same sensor; {cure}")
+
+    # Reading a row
+
+    def moment(self, cells: Sequence[Cell], came_us: int, habits: HabitsOf) -> Moment:
+        parts = [str(cells[n]).strip() if n < len(cells) else "" for n in self.clock]
+        cell = joined_time(parts, self._stated) if parts[1:] else parts[0]
+        if not cell:
+            raise UserError("this record has no time")
+        moment = self._times.read(cell, came_us, habits, 1 if self.value is not None else len(self._others))
+        if self.declared.name and not moment.is_zoned:
+            raise UserError(f"the time {shown(cell)} names no zone; {how_to_set('time_zone')}")
+        return moment
+
+    def is_wanted(self, cells: Sequence[Cell]) -> bool:
+        """Nobody has confirmed a proposal, so what its `only` leaves out is held."""
+        for column, wanted in self._only.items() if len(cells) >= self.width else ():
+            if (cell := _text(cells[column])) not in wanted:
+                if self.declared.name:
+                    return False
+                if cell:
+                    raise UserError(self._objection(self.headings[column], f"is {shown(cell)}"))
+        return True
+
+    def _objection(self, name: str, fact: str) -> str:
+        only = f"only = {{{json.dumps(name, ensure_ascii=False)} = …}}"
+        cause = f"{shown(name)} {fact}, which may mean that a value is bad or is another quantity"
+        return f"{cause}; if it does, give its source's declaration {only}; {self._how_to_pass(name)}"
+
+    def _how_to_pass(self, name: str) -> str:
+        stated = self._stated if self.declared.name else self._site
+        return f"to pass it over, {how_to_add(stated, ignore=[name])}"
+
+    def name_in(self, cells: Sequence[Cell]) -> str | None:
+        return None if self.sensor is None or self.sensor >= len(cells) else str(cells[self.sensor]).strip()
+
+    def row(self, cells: Sequence[Cell], habits: HabitsOf, columns: Sequence[int] = ()) -> Row | None:
+        """Of these `columns`, or else all. None if it is left out. Raises UserError if it is to be held."""
+        if len(cells) < self.width:
+            if self._stated.uneven_rows == "cut":
+                return None
+            if not self._stated.uneven_rows:
+                cure = f"if it is whole, {how_to_set(uneven_rows='whole')}"
+                raise UserError(f"this short row may have been cut; {cure}")
+            cells = [*cells, *[""] * (self.width - len(cells))]
+            return self.row(cells, habits, columns) if self.is_wanted(cells) else None
+        if any(map(_text, cells[len(self.headings) :])):
+            raise UserError(f"it has {len(cells)} cells, but its header {len(self.headings)}")
+        outlets, faults = self.plan(
+            self.name_in(cells), "" if self._unit is None else str(cells[self._unit]).strip()
+        )
+        found = [x for n, x in faults if n < len(cells) and _text(cells[n])]
+        for fault in found:
+            if not fault.columns:
+                raise UserError(fault.cause)
+        if columns:
+            wanted = {*columns}
+            outlets = [x for x in outlets if x.column in wanted or x.beside in wanted]
+            found = [x for x in found if x.columns[0] in wanted]
+        values, doubts = self.numbers.read([cells[x.column] for x in outlets], habits)
+        if not self._missing.isdisjoint(values):
+            values = [np.nan if each in self._missing else each for each in values]
+        if not self._doubted.isdisjoint(values):
+            doubts.update(self._markers(values))
+        return Row(outlets, values, found, doubts)
+
+    def _markers(self, values: list[float]) -> Iterator[tuple[int, str]]:
+        others, words = (
+            np.array([x for x in values if x not in self._doubted]),
+            Markers(self._stated, np.zeros(0, np.int32)),
+        )
+        for index, value in enumerate(values):
+            if value in self._doubted and not (abs(others - value) <= NEAR).any():
+                marker = int(value) if value.is_integer() else round(value, 2)
+                yield index, words.doubt(marker, [marker])
+
+
+def _text(cell: Cell | bool) -> str:
+    """As `only` compares it."""
+    return cell.strip().casefold() if isinstance(cell, str) else json.dumps(cell).removesuffix(".0")
+
+
+def _in_both_widths(numbers: Sequence[float]) -> set[float]:
+    """A logger may have stored one in 32 bits."""
+    with np.errstate(over="ignore"):
+        return {
+            *numbers,
+            *np.array(numbers, np.float32).tolist(),
+            *np.array(numbers, np.float32).astype(float).round(4).tolist(),
+        }

@@ -1,0 +1,126 @@
+"""The declaration by which a piece is read: its source's own, or else one that has been proposed and pinned.
+
+A proposal is made once for each header or form of message. It stays until `[readings]` changes.
+"""
+
+import hashlib
+import logging
+from collections.abc import Callable, Sequence
+from functools import cache, lru_cache
+from typing import Final
+
+import tomli_w
+from msgspec import msgpack
+
+from oddspan.feed.layout import ColumnLayout, Header
+from oddspan.feed.meanings import Cell
+from oddspan.feed.presets import PRESETS
+from oddspan.feed.propose import A_STAMP, ProposedForm, Proposer
+from oddspan.feed.rosters import LiveRoster
+from oddspan.feed.sources import Wiring
+from oddspan.feed.spool import MESSAGE, FeedSpool, Layer, Piece
+from oddspan.site.settings import Declaration
+
+log = logging.getLogger(__name__)
+
+KEPT_LAYOUTS: Final = 256
+KEPT_ORIGINS: Final = 1 << 16
+
+
+class Pins:
+    """Under one history."""
+
+    def __init__(
+        self, spool: FeedSpool, roster: LiveRoster, wiring: Wiring, shares_warmth: Callable[[], bool]
+    ) -> None:
+        self._db, self._roster, self._wiring, self._shares_warmth = spool.db, roster, wiring, shares_warmth
+        self._spool = spool
+        self._filled = {
+            x.name: PRESETS[x.format].filled(x) if x.format in PRESETS else x for x in wiring.declared
+        }
+        self._owner = lru_cache(KEPT_ORIGINS)(wiring.owner)
+        self._proposer = cache(lambda layer, shares: Proposer(roster, Layer(layer), shares))
+        self._terms = cache(
+            lambda *key: hashlib.sha256(repr((key, self._proposer(*key).usual)).encode()).digest()[:8]
+        )
+        self._pinned: dict[tuple[object, ...], ProposedForm] = {}
+        self._layouts: dict[tuple[int, Header], ColumnLayout] = {}
+        self._bare: dict[int, ProposedForm] = {}
+
+    def declared(self, piece: Piece) -> Declaration | None:
+        """By where it came from. So a declaration mends what its source had held while it had none."""
+        return self._filled.get(self._owner(piece.origin, piece.stream == MESSAGE, piece.source))
+
+    def proposer(self, piece: Piece) -> Proposer:
+        return self._proposer(piece.layer, self._shares_warmth())
+
+    def layout(
+        self, declared: Declaration, header: Header, doubts: dict[int, str] | None = None
+    ) -> ColumnLayout:
+        """Like tables share one, as thousands of columns take long."""
+        if not (layout := self._layouts.pop(key := (id(declared), header), None)):
+            layout = ColumnLayout(declared, header, self._roster, doubts)
+            if header.logger:
+                layout.fed = self._spool.recall(name := f"sensors of {[*header.logger]}", set[str]) or set()
+                layout.plan(None, "")
+                self._spool.remember(name, layout.fed)
+        self._layouts[key] = layout
+        if len(self._layouts) > KEPT_LAYOUTS:
+            del self._layouts[next(iter(self._layouts))]
+        return layout
+
+    def of_table(self, piece: Piece, lines: Sequence[str]) -> ProposedForm:
+        """For the table that begins with these lines. Raises UserError."""
+        proposer = self.proposer(piece)
+        if piece.stream == MESSAGE and (bare := proposer.bare(lines[:20])):
+            return self._bare.setdefault(piece.layer, bare)
+        was_alone = False
+        for line in lines[: 10 + (proposer.usual.header_row or 50)]:
+            pin, is_current = self._pin(piece, line.strip())
+            if pin and is_current:
+                return pin
+            was_alone |= bool(pin and pin.is_alone)
+        is_sole = piece.stream != MESSAGE and self._wiring.is_sole(Layer(piece.layer))
+        proposal = proposer.table(lines, was_alone or is_sole)
+        below = lines[[*map(str.strip, lines)].index(proposal.header) + 1 :] if proposal.header else ()
+        return self._keep(piece, proposal.header, proposal) if any(map(A_STAMP.search, below)) else proposal
+
+    def of_keys(self, piece: Piece, cells: dict[str, Cell]) -> Declaration:
+        """For a JSON record. Raises UserError."""
+        sensors = self._roster.index.numbers
+        pin, is_current = self._pin(piece, form := repr([key for key in cells if key not in sensors]))
+        return (
+            pin if pin and is_current else self._keep(piece, form, self.proposer(piece).keys(cells))
+        ).declared
+
+    def _key(self, piece: Piece, form: str) -> tuple[str, int, str, bytes]:
+        return piece.source, piece.layer, form, self._terms(piece.layer, self._shares_warmth())
+
+    def _pin(self, piece: Piece, form: str) -> tuple[ProposedForm | None, bool]:
+        """With whether it was made under the present `[readings]`."""
+        if (key := self._key(piece, form)) not in self._pinned:
+            sql = "SELECT terms, body FROM pins WHERE (source, layer, form) = (?, ?, ?)"
+            if not (found := self._db.execute(sql, key[:3]).fetchone()):
+                return None, False
+            if found[0] != key[3]:
+                return msgpack.decode(found[1], type=ProposedForm), False
+            self._pinned[key] = msgpack.decode(found[1], type=ProposedForm)
+        return self._pinned[key], True
+
+    def _keep(self, piece: Piece, form: str, proposal: ProposedForm) -> ProposedForm:
+        self._db.execute(
+            "REPLACE INTO pins VALUES (?, ?, ?, ?, ?)",
+            (*(key := self._key(piece, form)), msgpack.encode(proposal)),
+        )
+        self._pinned[key] = proposal
+        log.info(
+            "%s is not declared, and is read as: %s",
+            piece.origin,
+            "; ".join(as_toml(proposal.declared).splitlines())[:2000],
+        )
+        return proposal
+
+
+def as_toml(declared: Declaration) -> str:
+    table = declared.table | {"headings": {str(n): x for n, x in (declared.stated.headings or {}).items()}}
+    return tomli_w.dumps({key: each for key, each in table.items() if each != {}})

@@ -1,0 +1,130 @@
+"""The messages of well-known servers and loggers, each as plain records.
+
+A preset knows its envelope, and leaves it out. All that a user's codec or program has put in is kept.
+"""
+
+from collections.abc import Callable, Iterator
+from decimal import Decimal
+from typing import Any, Final, NamedTuple
+
+from msgspec import structs
+
+from oddspan.errors import UserError
+from oddspan.site.settings import Declaration
+
+_RELATIVE_S: Final = 2**28
+"""A time of SenML below this counts from the present."""
+_SENML_KEYS: Final = {"bn", "bt", "bu", "bv", "bs", "bver", "n", "t", "u", "v", "vb", "vs", "vd", "s", "ut"}
+
+
+class Record(NamedTuple):
+    fields: dict[str, Any]
+    units: tuple[str, ...] = ()
+    """Of its fields."""
+    logger: tuple[str, ...] = ()
+
+
+Records = Iterator[Record | UserError]
+
+
+def _uplink(decoded: Any, port: int | None, **envelope: Any) -> Records:
+    """Port 0 has only the network's own commands."""
+    if isinstance(decoded, dict) and decoded.keys().isdisjoint(envelope):
+        yield Record(envelope | decoded)
+    elif isinstance(decoded, dict):
+        yield UserError(f"its decoder must not write any of the keys {', '.join(envelope)}")
+    elif port:
+        yield UserError(
+            f"an uplink of {envelope['device']!r} is not decoded; give the device a codec that works"
+        )
+
+
+def _chirpstack(event: dict[str, Any]) -> Records:
+    device = event["deviceInfo"]
+    if "object" in event or "fPort" in event:
+        names = {"device": device.get("deviceName"), "device_eui": device.get("devEui")}
+        yield from _uplink(event.get("object"), event.get("fPort"), received_at=event.get("time"), **names)
+
+
+def _things_stack(event: dict[str, Any]) -> Records:
+    device = event["end_device_ids"]
+    if (uplink := event.get("uplink_message")) and not event.get("simulated"):
+        names = {"device": device.get("device_id"), "device_eui": device.get("dev_eui")}
+        decoded, time = uplink.get("decoded_payload"), uplink.get("received_at")
+        yield from _uplink(decoded, uplink.get("f_port"), received_at=time, **names)
+
+
+def _csijson(message: dict[str, Any]) -> Records:
+    if "clientId" in message and "state" in message:
+        return
+    fields, station = message["head"]["fields"], message["head"].get("environment", {})
+    names, units = [each["name"] for each in fields], ("", *(each.get("units", "") for each in fields))
+    logger = str(station.get("station_name", "")), str(station.get("serial_no", ""))
+    for each in message["data"]:
+        if len(each["vals"]) == len({*names}) == len(names):
+            yield Record(
+                {"TIMESTAMP": each["time"]} | dict(zip(names, each["vals"], strict=True)), units, logger
+            )
+        else:
+            yield UserError(f"a record has {len(each['vals'])} values for {len({*names})} fields")
+
+
+def _senml(pack: list[dict[str, Any]]) -> Records:
+    """RFC 8428. Each base field holds until a later record replaces it."""
+    base: dict[str, Any] = {}
+    if vital := [key for each in pack for key in each.keys() if key.endswith("_")]:  # noqa: SIM118
+        yield UserError(f"the key {vital[0]!r} must be understood, and is not")
+        return
+    for each in pack:
+        base |= {key: each[key] for key in ("bn", "bt", "bu", "bv") if key in each}
+        if "v" not in each:
+            continue
+        if (time := _sum(base.get("bt", 0), each.get("t", 0))) < _RELATIVE_S:
+            yield UserError("its time counts from the present, but it may have waited at the broker; send bt")
+            continue
+        fields = {"n": base.get("bn", "") + each.get("n", ""), "t": time, "u": each.get("u", base.get("bu"))}
+        value = None if each["v"] is None else _sum(base.get("bv", 0), each["v"])
+        yield Record(fields | {"v": value} | {key: each[key] for key in each if key not in _SENML_KEYS})
+
+
+def _sum(base: float, own: float) -> float:
+    return float(Decimal(repr(base)) + Decimal(repr(own)))
+
+
+class Preset(NamedTuple):
+    records_of: Callable[[Any], Records]
+    sign: str
+    """A key by which its messages are known."""
+    columns: dict[str, Any]
+    """The settings that a declaration may leave out."""
+    envelope: tuple[str, ...] = ()
+    """The keys that need no setting."""
+
+    def records(self, message: Any) -> list[Record | UserError]:
+        try:
+            return [*self.records_of(message)]
+        except (LookupError, TypeError, AttributeError, ArithmeticError):
+            return [UserError("this message is not in its source's format")]
+
+    def filled(self, declared: Declaration) -> Declaration:
+        own = {
+            key: getattr(declared, key) or each for key, each in self.columns.items() if key != "time_column"
+        }
+        time_column = declared.stated.time_column or [self.columns["time_column"]]
+        ignore = [*(declared.stated.ignore or ()), *self.envelope]
+        stated = structs.replace(declared.stated, time_column=time_column, ignore=ignore)
+        return structs.replace(declared, stated=stated, **own)
+
+
+_OF_AN_UPLINK: Final = (
+    {"time_column": "received_at", "sensor_column": "device"},
+    ("received_at", "device", "device_eui"),
+)
+PRESETS: Final = {
+    "chirpstack": Preset(_chirpstack, "deviceInfo", *_OF_AN_UPLINK),
+    "things-stack": Preset(_things_stack, "end_device_ids", *_OF_AN_UPLINK),
+    "csijson": Preset(_csijson, "head", {"time_column": "TIMESTAMP"}),
+    "senml": Preset(
+        _senml, "bn", {"time_column": "t", "sensor_column": "n", "value_column": "v", "unit_column": "u"}
+    ),
+}

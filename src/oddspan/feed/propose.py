@@ -1,0 +1,254 @@
+"""Proposing a declaration from a sample. All of the feed's guesses are here, and each is made once.
+
+`oddspan add-source` shows the proposal and asks. For an undeclared source, `pins.py` keeps it.
+"""
+
+import re
+from collections.abc import Sequence
+from typing import Any, Final
+
+from msgspec import Struct, structs
+
+from oddspan.errors import UserError
+from oddspan.feed.meanings import UNDATED, Cell
+from oddspan.feed.messages import TOPIC
+from oddspan.feed.rosters import LiveRoster
+from oddspan.feed.spool import Layer
+from oddspan.site.formats.columns import is_temperature, role, sensor_and_unit, temperature_unit
+from oddspan.site.formats.logger_file import CLOCKS, LAYOUT, field_names, logger_of
+from oddspan.site.formats.numerals import is_empty, is_number
+from oddspan.site.formats.sheet import SEPARATORS
+from oddspan.site.formats.sources import CsvSource
+from oddspan.site.formats.text import heading, logger_format, shown, split_row
+from oddspan.site.formats.units import is_other_than_celsius
+from oddspan.site.held import HeldFile
+from oddspan.site.settings import Declaration, ReadingsSettings, how_to_set
+
+A_STAMP: Final = re.compile(r"\d:\d\d|\d{8}")
+FORM: Final = 'send {"sensor": "H1", "value": 601.2, "time": "2027-03-02T08:50:30Z"}'
+NO_TIME: Final = f"has no time, so it may have waited at the broker for any length of time; {FORM}"
+_BARE: Final = re.compile(rf"[^,]+,[^,]*,[^,]*({A_STAMP.pattern})[^,]*(,[^,]*){{0,2}}")
+_HOUSEKEEPING: Final = re.compile(r"v?batt?(ery)?([\W_]?v\w*|[\W_].*)?|rssi|snr|ptemp.*|seq\w*|f_?cnt|uptime")
+_A_QUALITY: Final = re.compile(r"qual|stat(us|e)|valid|\bq\b|\bok\b")
+_A_QUANTITY: Final = re.compile(r"measur|quantit|metric|param|type|kind")
+_A_FLAG: Final = re.compile(r"flag|err|fault|unit|sensor|name")
+_GOOD: Final[list[str | float | bool]] = ["good", "ok", "valid", True]
+_AN_ITEM: Final = re.compile(r"\[\d+\]")
+_OF_ROWS: Final = "header_row", "first_row"
+
+
+class ProposedForm(Struct):
+    declared: Declaration
+    header: str = ""
+    """The line that heads its table."""
+    is_alone: bool = False
+    """All of `[readings]` is meant for it. Otherwise some may be another logger's."""
+    doubts: dict[int, str] = {}
+    """The columns that `headings` would change, each with the words for that."""
+
+
+class _Found(Struct):
+    """A table, as the file reader finds it under some settings."""
+
+    stated: ReadingsSettings
+    separator: str
+    top: int
+    """The index of its header's line, or -1."""
+    own: list[str]
+    clock: list[int]
+    record: list[str] = []
+    logger: tuple[str, ...] = ()
+
+    @property
+    def headings(self) -> list[str]:
+        return [(self.stated.headings or {}).get(n, cell.strip()) for n, cell in enumerate(self.own, 1)]
+
+
+class Proposer:
+    """A wide record's `temperature` is that of all its sensors if it `shares_warmth`."""
+
+    def __init__(self, roster: LiveRoster, layer: Layer, shares_warmth: bool = True) -> None:
+        self._roster, self._layer, self._shares_warmth = roster, layer, shares_warmth
+        site = roster.site.settings.readings
+        own = site.of_temperatures if layer else site
+        self.usual = structs.replace(own, interval_seconds=None, due_seconds=None, temperatures=None)
+        self._plain = structs.replace(self.usual, **dict.fromkeys(LAYOUT))
+
+    def sensor(self, cell: str, logger: Sequence[str] = ()) -> int | None:
+        names = field_names(logger[0], logger[1], cell) if logger else [cell]
+        return next(
+            (x for name in names if (x := sensor_and_unit(name, self._roster.index)[0]) is not None), None
+        )
+
+    # Tables
+
+    def bare(self, lines: Sequence[str]) -> ProposedForm | None:
+        """For a message of lines such as H1,601.2,TIME. Unlike a header, its first has figures."""
+        lines = [line.strip() for line in lines if line.strip()]
+        if not (
+            any(map(_BARE.fullmatch, lines))
+            and (re.search(r",\s*-?\d", lines[0]) or _BARE.fullmatch(lines[0]))
+        ):
+            return None
+        header = "sensor", "value", "time", "temperature"
+        stated = structs.replace(self._plain, time_format=self.usual.time_format, uneven_rows="whole")
+        declared = self._declared(dict.fromkeys(header, ""), ["time"], stated)
+        if self._layer:
+            declared = structs.replace(declared, value_column="value", temperature_column="temperature")
+        return ProposedForm(structs.replace(declared, header=header))
+
+    def table(self, lines: Sequence[str], is_alone: bool) -> ProposedForm:
+        """From its first lines. Raises UserError."""
+        found, plain = self._found(lines)
+        sensors = {self.sensor(cell, found.logger) for cell in found.headings}
+        is_alone, doubts = is_alone or sensors >= self._roster.in_use, dict[int, str]()
+        if plain and not is_alone and plain.top != found.top:
+            found = plain
+        elif plain and not is_alone:
+            cure = "headings may be meant for another logger; declare this one with `oddspan add-source`"
+            for column, (own, given) in enumerate(zip(plain.headings, found.headings, strict=True)):
+                if self.sensor(own, found.logger) != self.sensor(given, found.logger):
+                    doubts[column] = f"column {column + 1} is headed {shown(own)}, and {cure}"
+        headings, stated = found.headings, found.stated
+        clock = [
+            headings[n] if headings[n] and headings.count(headings[n]) == 1 else n + 1 for n in found.clock
+        ]
+        last = max(n for n, cell in enumerate(headings) if cell or n in found.clock)
+        blanks = {n + 1: "" for n in range(last) if not headings[n] and n not in found.clock}
+        if blanks:
+            stated = structs.replace(stated, headings=(stated.headings or {}) | blanks)
+        cells = dict(zip(headings, [*found.record, *[""] * len(headings)], strict=False))
+        declared = structs.replace(
+            self._declared(cells, clock, stated, found.logger, is_alone),
+            format="toa5" if found.logger else "csv",
+            separator=found.separator,
+            header=tuple(headings) if found.top < 0 else (),
+        )
+        return ProposedForm(declared, "" if found.top < 0 else lines[found.top].strip(), is_alone, doubts)
+
+    def _found(self, lines: Sequence[str]) -> tuple[_Found, _Found | None]:
+        """Under as much of `[readings]` as fits, and without its layout if that finds sensors too."""
+        unrowed = structs.replace(self.usual, **dict.fromkeys(_OF_ROWS))
+        found, errors = list[_Found](), list[UserError]()
+        for stated in [self.usual] if self.usual == self._plain else [self.usual, unrowed, self._plain]:
+            try:
+                found.append(self._under(stated, lines))
+            except UserError as error:
+                errors.append(error)
+        if not found:
+            raise errors[0]
+        plain = found[-1]
+        is_read = "sensor" in map(role, plain.own) or any(
+            self.sensor(x, plain.logger) is not None for x in plain.own
+        )
+        return found[0], plain if len(found) > 1 and not plain.stated.headings and is_read else None
+
+    def _under(self, stated: ReadingsSettings, lines: Sequence[str]) -> _Found:
+        file = HeldFile.of(
+            "temperatures.csv" if self._layer else "readings.csv", "".join(lines).encode("utf-8-sig")
+        )
+        if kind := logger_format(file):
+            return self._of_a_logger(kind, stated, lines)
+        source = CsvSource(file, self._roster.index, stated)
+        if not source.columns.clock:
+            raise UserError(UNDATED)
+        table = source.table
+        top = table.header_row - 1 if table.head_lines >= table.header_row else -1
+        return _Found(
+            stated, table.separator, top, table.own_header, source.columns.clock, [*table.sample, []][0]
+        )
+
+    def _of_a_logger(self, kind: str, stated: ReadingsSettings, lines: Sequence[str]) -> _Found:
+        if kind.startswith("TOB"):
+            raise UserError(f"this is a binary {kind} file; have the logger's software write TOA5")
+        separator = max(SEPARATORS, key="".join(lines[:4]).count)
+        rows = [split_row([line], separator)[0] for line in lines[:8]]
+        stated = structs.replace(self._plain, headings=stated.headings, uneven_rows=None)
+        for top, cells in enumerate(rows):
+            for column in (n for n, cell in enumerate(cells) if heading(cell) in CLOCKS):
+                return _Found(stated, separator, top, cells, [column], [], logger_of(next(filter(any, rows))))
+        raise UserError(f"this {kind} file has no field TIMESTAMP")
+
+    # JSON
+
+    def keys(self, cells: dict[str, Cell]) -> ProposedForm:
+        """For a record that has these. Raises UserError."""
+        roles = {key: role(key) for key in cells if key != "T" and self.sensor(key) is None}
+        clock: list[str | int] = [x for x in self.usual.time_column or () if x in cells]
+        for own in ("value", "sensor") if clock else ("date", "time", "value", "sensor"):
+            if len(keys := [key for key in roles if roles[key] == own]) > 1:
+                raise UserError(f"{shown(keys[0])} and {shown(keys[1])} could each be the {own}; send one")
+        clock = clock or [key for own in ("date", "time") for key in roles if roles[key] == own]
+        if not clock:
+            cure = (
+                f"if another key has it, {how_to_set('time_column')}; `oddspan add-source` reads nested ones"
+            )
+            raise UserError(f"a record with the keys {', '.join(map(shown, [*cells][:8]))} {NO_TIME}; {cure}")
+        stated = structs.replace(self._plain, time_format=self.usual.time_format)
+        declared = self._declared(cells, clock, stated, is_a_message=True)
+        inner = {key: key.removeprefix("values.") for key in cells if key.startswith("values.")}
+        return ProposedForm(structs.replace(declared, format="json", sensors=inner))
+
+    # Either
+
+    def _declared(
+        self,
+        cells: dict[str, Any],
+        clock: list[str | int],
+        stated: ReadingsSettings,
+        logger: Sequence[str] = (),
+        is_alone: bool = False,
+        is_a_message: bool = False,
+    ) -> Declaration:
+        """`cells` has those of a record, by their headings."""
+        others = [x for x in cells if x and x not in clock and self.sensor(x, logger) is None]
+        first = {role(cell): cell for cell in others[::-1] if not _AN_ITEM.search(cell)}
+        warmths = sorted((x for x in others if temperature_unit(x) is not None), key=_in_celsius_first)
+        sensor, value, unit = first.get("sensor"), first.get("value"), first.get("unit") or first.get("units")
+        warmth, unused = [*warmths, None][0], list[str | None]()
+        if self._layer and warmth and (sensor or value):
+            value, unit, warmth, unused = warmth, None, None, [value, unit]
+        if value and is_a_message:
+            sensor = sensor or f"{TOPIC}[-1]"
+        if not (sensor and value):
+            sensor = value = unit = None
+            warmth = warmth if self._shares_warmth and not self._layer else None
+        others = [x for x in others if x not in (sensor, value, unit, warmth, *(stated.ignore or ()))]
+        ignore = [x for x in others if x in unused or _is_an_aside(x)]
+        quantities = ["temperature"] if self._layer else [each.name for each in self._roster.site.channels]
+        only: dict[str, list[Any]] = {x: quantities for x in others if _A_QUANTITY.search(x.casefold())}
+        only |= {x: _GOOD for x in others if _A_QUALITY.search(x.casefold())}
+        only = {x: only[x] for x in others if x in only and x not in ignore}
+        flags = [x for x in others if x not in (*ignore, *only) and _may_be_a_flag(x, cells[x])]
+        own = {} if is_alone else dict.fromkeys(("decimal_mark", "date_order"))
+        return Declaration(
+            quantity=self._layer.name.lower(),
+            sensor_column=sensor,
+            value_column=value,
+            unit_column=unit,
+            temperature_column=warmth,
+            only=only,
+            spare=() if value or flags else ("*",),
+            stated=structs.replace(
+                stated, time_column=clock, ignore=[*(stated.ignore or ()), *ignore] or None, **own
+            ),
+        )
+
+
+def _in_celsius_first(cell: str) -> tuple[bool, bool]:
+    unit = temperature_unit(cell) or ""
+    return is_other_than_celsius(unit), not unit
+
+
+def _is_an_aside(cell: str) -> bool:
+    """A temperature with a number may be a gauge's own thermometer."""
+    is_another_warmth = is_temperature(cell) and not re.search(r"\d", cell)
+    return (
+        role(cell) in ("aside", "round") or is_another_warmth or bool(_HOUSEKEEPING.fullmatch(heading(cell)))
+    )
+
+
+def _may_be_a_flag(key: str, cell: Cell) -> bool:
+    """A failed gauge's word is in capitals."""
+    is_a_word = isinstance(cell, str) and not (is_number(cell) or is_empty(cell) or cell.isupper())
+    return is_a_word or bool(_A_FLAG.search(key.casefold()))
