@@ -6,7 +6,6 @@ import shutil
 import pytest
 
 from harness.feeds import Bench, Logger, append, readings, wired_site
-from harness.known import known_issue, symptom
 from oddspan.errors import UserError
 from oddspan.feed import cells, reports
 from oddspan.log.values import values_of
