@@ -1,7 +1,6 @@
 """Every revision reads the file on the same rounds, with its own `[readings]`, and with every check."""
 
 import re
-from contextlib import suppress
 from datetime import timedelta
 from unittest.mock import patch
 
@@ -9,7 +8,6 @@ import numpy as np
 import pytest
 from numpy.testing import assert_array_equal
 
-from harness.known import known_issue, symptom
 from harness.sites import edit_site, write_site
 from oddspan.alarms.notes import ActionStamp
 from oddspan.errors import UserError
@@ -256,16 +254,14 @@ def beside_a_retired_column(folder):
     """What P1 reads in a folder by itself, whose file has only the column of a former `P1 (b)`."""
     edit_site(folder, folder, sensors=listing("P1"))
     (folder / "readings.csv").write_text("round,S0,S1,S2,S3,P1 (b)\n0,1,1,1,1,400\n")
-    site = load_site(folder)
+    (site := load_site(folder)).check()
     return site.readings([site.number("P1")])(0)[0]
 
 
-@known_issue("without a log, nothing tells the heading from a name with a label")
 def test_a_retired_sensor_s_column_is_not_its_namesake_s_in_a_folder_without_a_log(folder):
-    with suppress(UserError):
-        reading = beside_a_retired_column(folder)
-        with symptom():
-            assert np.isnan(reading)
+    with pytest.raises(UserError, match=r"may be another sensor's.*ignore_units = ..b.."):
+        beside_a_retired_column(folder)
+    load_site(stating(folder, folder, 'ignore_units = ["b"]')).check()
 
 
 def test_a_retired_sensor_s_column_that_is_ignored_is_not_its_namesake_s(folder):

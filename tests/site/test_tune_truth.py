@@ -7,7 +7,6 @@ from datetime import UTC, datetime, timedelta
 import numpy as np
 import pytest
 
-from harness.known import known_issue, symptom
 from oddspan import Results
 from oddspan.cli import tuning
 from oddspan.launch.backtest import backtest
@@ -153,16 +152,6 @@ def test_no_limit_is_suggested_that_lies_outside_the_range(tmp_path, tuned):
     assert [limit.name for limit in load_site(tmp_path).channels[0].limits] == ["low_low", "low"]
 
 
-@known_issue("readings alone cannot tell slight damage from the edge of a sound channel")
-def test_slight_damage_that_was_there_from_the_start_is_flagged_without_a_sound_period(tmp_path, tuned):
-    readings = noise(2 * DAY) / 10 + np.linspace(0, 20, len(NAMES))
-    readings[:, 0] -= 1
-    write(tmp_path, readings)
-    said = tuned()[0]
-    with symptom():
-        assert "It flags H0" in said
-
-
 @pytest.mark.parametrize(("allowed", "rounds"), [(150, 5), (300, 10)])
 def test_a_delay_is_timed_by_the_slowest_logger(tmp_path, capsys, allowed, rounds):
     readings = noise(5 * DAY)
@@ -240,7 +229,7 @@ def test_tuned_limits_do_not_outlast_baselines_of_the_same_kind(tmp_path, tuned)
     assert "high_high = 9000, which --out keeps" in tuned()[0]
     tuning.calibrate(tmp_path, tmp_path / "sensors.csv")
     assert "high_high = 9000, which --out keeps" in tuned(rounds=10)[0]
-    assert "It raises no alarm" in tuned()[0] and "9000 " not in toml.read_text()
+    assert "It raises no alarm" in tuned()[0] and "high = 604" not in toml.read_text()
 
 
 def test_limits_that_a_second_calibration_outdates_are_dropped_for_their_baselines(tmp_path, tuned):
@@ -251,7 +240,6 @@ def test_limits_that_a_second_calibration_outdates_are_dropped_for_their_baselin
     assert re.search("--out drops .*: their comments say that they were for other baselines", tuned()[0])
 
 
-@known_issue("a tuned limit is known by its comment, which does not say what value `tune` wrote")
 def test_a_limit_that_was_edited_by_hand_is_kept_though_it_has_tune_s_comment(tmp_path, tuned):
     write(tmp_path, noise(DAY))
     write_roster(tmp_path, H3=1)
@@ -262,13 +250,20 @@ def test_a_limit_that_was_edited_by_hand_is_kept_though_it_has_tune_s_comment(tm
     assert edited in toml.read_text()
     tuning.calibrate(tmp_path, tmp_path / "sensors.csv")
     tuned()
-    with symptom():
-        assert edited in toml.read_text()
+    assert edited in toml.read_text()
 
 
-@known_issue("readings alone cannot tell a sound gauge's far zero from damage")
-def test_a_sound_gauge_whose_zero_stands_apart_is_not_flagged_without_a_sound_period(tmp_path, tuned):
+def test_a_limit_that_the_last_release_tuned_is_replaced_though_its_comment_has_no_value(tmp_path, tuned):
+    write(tmp_path, noise(DAY) + 600)
+    write_roster(tmp_path, H3=1)
+    tuned()
+    toml = tmp_path / "site.toml"
+    toml.write_text(re.sub(r"(# by oddspan tune.*): \S+", r"\1", toml.read_text()))
+    tuning.calibrate(tmp_path, tmp_path / "sensors.csv")
+    assert "--out drops" in tuned()[0]
+
+
+def test_a_gauge_that_has_always_stood_apart_is_flagged_unless_its_period_is_called_sound(tmp_path, tuned):
     write(tmp_path, noise(2 * DAY, 3) / 10 + np.random.default_rng(103).normal(0, 5, len(NAMES)))
-    said = tuned()[1]
-    with symptom():
-        assert "It flags D6" not in said
+    assert "It flags D6" in tuned()[1]
+    assert "It flags D6" not in tuned(sound_from="0")[1]

@@ -12,9 +12,10 @@ from oddspan.site.model import Site
 from oddspan.site.tune import Advice
 
 FITTED_TO: Final = "# by oddspan tune, for "
-"""It goes on with the kind of values, and a checksum of their baselines.
+"""It goes on with the kind of values, a checksum of their baselines, and the value that was written.
 
 A limit means nothing for another kind. Under other baselines of one kind, it holds until there is a better.
+One whose value has been edited since is the user's own.
 """
 
 
@@ -51,13 +52,16 @@ def advised_files(site: Site, advice: Advice) -> SiteFiles:
             table[own_key(table, "threshold")] = tomlkit.value(channel.in_units(best.threshold_steps))
         for limit in channel.limits:
             comment = table_of(channel.name)[key := own_key(table, limit.name)].trivia.comment
-            if comment.startswith(FITTED_TO) and not comment.startswith(remark if suggested else kind):
+            # Up to 0.4.1 the comment had no value.
+            is_edited = ": " in comment and not comment.endswith(f": {channel.in_units(limit.steps)}")
+            is_tuned = comment.startswith(FITTED_TO) and not is_edited
+            if is_tuned and not comment.startswith(remark if suggested else kind):
                 del table_of(channel.name)[key]
             else:
                 kept.append(limit)
         for name, steps in _beside(tuple(kept), suggested):
             table = opened(opened(document, channels), channel.name)
-            table[name] = tomlkit.value(channel.in_units(steps)).comment(remark)
+            table[name] = tomlkit.value(value := channel.in_units(steps)).comment(f"{remark}: {value}")
     if advice.on_rounds != site.alarms.on_rounds:
         alarms = document.setdefault(own_key(document, "alarms"), {})
         alarms[own_key(alarms, "on_rounds")] = advice.on_rounds

@@ -25,6 +25,7 @@ from oddspan.site.formats.spool import ANEW, Contents, ReadingsSpool, RecordBloc
 from oddspan.site.formats.text import shown
 from oddspan.site.formats.timeline import Timeline
 from oddspan.site.formats.times import Times
+from oddspan.site.formats.units import baseline_fault, heading_fault, unit_fault
 from oddspan.site.relays import RELAY
 from oddspan.site.settings import USUAL_MARKERS, Channel, ReadingsSettings, SiteSettings
 from oddspan.site.values import Readings, no_readings
@@ -142,6 +143,23 @@ class Copy:
         sensors = zip(map(self.numbers.get, gauges.names), gauges.roster.channel_of.tolist(), strict=True)
         return {channel: labels[n] for n, channel in sensors if channel != RELAY and n in labels}
 
+    def label_faults(self, gauges: Gauges) -> list[str]:
+        """Why what the file says of its values keeps them from being played, apart from `units`."""
+        roster, labels, kinds = gauges.roster, self.contents.heading_labels, self.contents.subtracted
+        labelled, faults = [], list[str]()
+        for sensor, name in enumerate(gauges.names if labels or kinds else ()):
+            if (own := self.numbers.get(name, -1)) in labels and roster.channel_of[sensor] != RELAY:
+                labelled.append((name, labels[own], gauges.settings.channels[roster.channel_of[sensor]]))
+            if own in kinds and (roster.zero[sensor] or roster.per_kelvin[sensor]) and not faults:
+                faults.append(baseline_fault(name, kinds[own]))
+        stated, channels = gauges.settings.readings, gauges.settings.channels
+        faults += filter(None, [heading_fault(labelled, stated)])
+        for label, sensors in self.contents.beside_units.items():
+            listed = np.isin([self.numbers.get(name, -1) for name in gauges.names], sensors)
+            for index in np.setdiff1d(roster.channel_of[listed], RELAY).tolist():
+                faults += filter(None, [unit_fault(channels[index], label, stated)])
+        return faults
+
 
 class Recording:
     """`own` are the folder's gauges, and `first` revision 0's. `own_copy` reads the file for the former."""
@@ -198,6 +216,10 @@ class Recording:
     def units(self, gauges: Gauges) -> dict[int, str]:
         copy = self._played_copy(gauges)
         return copy.units(gauges) if copy else {}
+
+    def label_faults(self, gauges: Gauges) -> list[str]:
+        copy = self._played_copy(gauges)
+        return copy.label_faults(gauges) if copy else []
 
     def nearest(
         self, gauges: Gauges, since_us: int, interval_us: int, late_us: int

@@ -4,7 +4,7 @@ import hashlib
 import weakref
 from functools import cached_property, partial
 from io import BytesIO
-from itertools import product, starmap
+from itertools import product
 from pathlib import Path
 from typing import IO, Any, Final
 
@@ -19,7 +19,7 @@ from oddspan.site.formats.cache import cached
 from oddspan.site.formats.roster import Index, read_roster, some
 from oddspan.site.formats.spool import Contents
 from oddspan.site.formats.table import Table
-from oddspan.site.formats.units import unit_fault, unit_notice
+from oddspan.site.formats.units import unit_fault
 from oddspan.site.links import Links, hop_bytes
 from oddspan.site.model import FaultEvent, Site
 from oddspan.site.recording import Copy, Gauges, Recording
@@ -217,7 +217,6 @@ class TableSite(Site):
         if doubts and not self._lenient:
             raise UserError(doubts[0])
         notices = doubts + self._roster.notices + self._mesh_notices()
-        notices += filter(None, starmap(unit_notice, self._labels()))
         notices += [
             f"not used, as no sensor or channel has that name: due_seconds of {name!r}"
             for name in unknown_names(self)
@@ -240,7 +239,8 @@ class TableSite(Site):
         return [(self.channels[index], label) for index, label in units.items()]
 
     def _unit_doubts(self) -> list[str]:
-        faults = (unit_fault(channel, label, self.reads_by) for channel, label in self._labels())
+        faults = [unit_fault(channel, label, self.reads_by) for channel, label in self._labels()]
+        faults += self._copy.label_faults(self.gauges) if self._readings_path and self.gauges else []
         return [f"{self.folder}: {fault}" for fault in faults if fault]
 
     def _round_doubts(self) -> list[str]:

@@ -1,7 +1,7 @@
 """Where a readings file joins a log: what is played unasked, what is asked, and that the answers work."""
 
 from collections import Counter
-from contextlib import nullcontext, suppress
+from contextlib import nullcontext
 from datetime import UTC, datetime, timedelta, timezone
 from functools import reduce
 from itertools import product
@@ -13,10 +13,10 @@ import pytest
 from msgspec import msgpack, structs
 
 from harness.downloads import DAY, STEP, Rig, answer, live, write_download
-from harness.known import known_issue, symptom
 from harness.log.stations import BrokenPromise
 from oddspan.api.times import unix_ms
 from oddspan.errors import UserError
+from oddspan.exports import tables
 from oddspan.log.decision import Decision
 from oddspan.log.values import Value, encode_values
 from oddspan.port.downloads import Stated
@@ -712,7 +712,7 @@ def test_a_first_file_in_another_unit_than_its_channel_is_refused(tmp_path):
 
 @pytest.mark.parametrize(
     ("stated", "labels"),
-    [("um/m", ["microstrain"] * 3), ("um/m", "NSN"), ("degC", ["deg"] * 3), ("counts", ["mm/m"] * 3)],
+    [("um/m", ["microstrain"] * 3), ("degC", ["deg"] * 3), ("counts", ["Counts"] * 3), ("", ["mm/m"] * 3)],
 )
 def test_a_first_file_whose_labels_may_fit_its_channel_is_played(tmp_path, stated, labels):
     assert Rig().place(in_units(tmp_path, range(9), stated, labels)) is None
@@ -733,27 +733,76 @@ def test_a_file_in_another_common_unit_is_refused(tmp_path, stated, label):
         load_site(tmp_path).check()
 
 
-@pytest.mark.parametrize(("stated", "label"), [("mN", "MN"), ("kN", "t"), ("degC", "K")])
-def test_a_file_in_a_unit_that_is_not_known_to_differ_is_told_of(tmp_path, stated, label):
-    notices = in_units(tmp_path, range(9), stated, [label] * 3).check()
-    assert any(f"in {label}," in each for each in notices)
+def ignoring(folder, *labels):
+    with (folder / "site.toml").open("a") as settings:
+        settings.write(f"ignore_units = {[*labels]}\n")
+    return load_site(folder, lenient=True)
 
 
-@known_issue("letter case is not trusted, and a lone letter may be a place")
-@pytest.mark.parametrize(("stated", "label"), [("mN", "MN"), ("kN", "t"), ("degC", "K")])
+@pytest.mark.parametrize(("stated", "label"), [("mN", "MN"), ("kN", "t"), ("degC", "K"), ("counts", "mm/m")])
 def test_a_first_file_in_a_unit_that_is_not_known_to_differ_is_not_played(tmp_path, stated, label):
-    site, is_played = in_units(tmp_path, range(9), stated, [label] * 3), False
-    with suppress(UserError):
-        is_played = Rig().place(site) is None
-    with symptom():
-        assert not is_played
+    with pytest.raises(UserError, match=f"in {label}, but it is in {stated}"):
+        Rig().place(in_units(tmp_path, range(9), stated, [label] * 3))
+    assert Rig().place(ignoring(tmp_path, label)) is None
+
+
+@pytest.mark.parametrize(
+    "labels", ["NSN", ["in", "out", "in"], ["north", "south", "north"], ["MS1", "MS2", "MS3"]]
+)
+def test_places_in_headings_are_played_once_they_are_listed_as_no_units(tmp_path, labels):
+    with pytest.raises(UserError, match="may be another sensor's"):
+        Rig().place(in_units(tmp_path, range(9), "um/m", labels))
+    assert Rig().place(ignoring(tmp_path, *labels)) is None
+
+
+def test_one_column_in_a_rare_unit_among_others_in_the_channel_s_own_is_refused(tmp_path):
+    in_units(tmp_path, range(9), "kN")
+    rows = "".join(f"{plain(id)},{id},0,0\n" for id in range(9))
+    (tmp_path / "readings.csv").write_text(f"time,A,B,C\nunit,kN,t,kN\n{rows}")
+    with pytest.raises(UserError, match="in t, but it is in kN"):
+        load_site(tmp_path).check()
+    assert Rig().place(ignoring(tmp_path, "t")) is None
+
+
+def test_a_next_download_cannot_change_between_two_rare_units(tmp_path):
+    def download(ids, unit):
+        file(ids)(tmp_path)
+        readings = tmp_path / "readings.csv"
+        readings.write_text(readings.read_text().replace("\n", f"\nunit{f',{unit}' * 3}\n", 1))
+        return load_site(tmp_path, lenient=True), ids
+
+    rig = after(tmp_path, lambda _: download(range(9), "digits"))
+    with pytest.raises(UserError, match="in counts, but it has been in digits"):
+        rig.place(download(range(9, 20), "counts")[0])
+
+
+@pytest.mark.parametrize("name", ["readings.csv", "readings.parquet"])
+@pytest.mark.parametrize("kind", ["raw", "zeroed", "compensated"])
+@pytest.mark.parametrize("zero", [0, 5])
+def test_an_export_s_baselines_are_not_subtracted_twice(tmp_path, name, kind, zero):
+    file(range(2))(tmp_path)
+    (tmp_path / "readings.csv").unlink()
+    listed = "".join(f"{each},strain,{5 + place},0,0,{zero * place}\n" for place, each in enumerate("ABC"))
+    (tmp_path / "sensors.csv").write_text(f"sensor,channel,x,y,z,zero\n{listed}")
+    rows = [
+        (id, f"{DAY + id * STEP:%FT%TZ}", "strain", each, 1.0, None, kind)
+        for id in range(9)
+        for each in "ABC"
+    ]
+    write = tables.write_csv if name.endswith("csv") else tables.write_parquet
+    write(tmp_path / name, tables.COLUMNS["values"], rows)
+    for play in load_site(tmp_path).check, lambda: Rig().place(load_site(tmp_path, lenient=True)):
+        with (
+            pytest.raises(UserError, match=f"of B are {kind} already")
+            if zero and kind != "raw"
+            else nullcontext()
+        ):
+            play()
 
 
 @pytest.mark.parametrize(
     ("stated", "labels"),
     [
-        ("microstrain", ["in", "out", "in"]),
-        ("microstrain", ["N", "NE", "SW"]),
         ("microstrain", ["uStr", "µin/in", "microstrains"]),
         ("MPa", ["N/mm²", "N/mm^2", "MPA"]),
         ("mbar", ["hPa"] * 3),
@@ -762,28 +811,28 @@ def test_a_first_file_in_a_unit_that_is_not_known_to_differ_is_not_played(tmp_pa
         ("m/s²", ["m s-2", "m s⁻²", "m/s^2"]),
     ],
 )
-def test_places_and_other_spellings_are_not_taken_for_other_units(tmp_path, stated, labels):
+def test_other_spellings_are_not_taken_for_other_units(tmp_path, stated, labels):
     in_units(tmp_path, range(9), stated, labels)
     assert not any("no unit is converted" in each for each in load_site(tmp_path).check())
 
 
 @pytest.mark.parametrize("first", [9, 0], ids=["next", "grown"])
 @pytest.mark.parametrize("is_stated", [True, False])
-@pytest.mark.parametrize(("was", "label"), [("mN", "MN"), ("kN", "t"), ("degC", "K"), ("digits", "Hz")])
+@pytest.mark.parametrize(("was", "label"), [("mN", "MN"), ("kN", "t"), ("degC", "K"), ("mV", "Hz")])
 def test_a_next_download_whose_label_may_be_another_unit_is_refused(tmp_path, was, label, is_stated, first):
     rig = after(tmp_path, lambda folder: (in_units(folder, range(9), was * is_stated, [was] * 3), range(9)))
-    with pytest.raises(UserError, match=f"in {label}, but it has been in {was}"):
+    with pytest.raises(UserError, match=f"in {label}, but it (is|has been) in {was}"):
         rig.place(in_units(tmp_path, range(first, 20), was * is_stated, [label] * 3))
     assert rig.place(in_units(tmp_path, range(first, 20), label, [label] * 3)) is None
 
 
 @pytest.mark.parametrize(
     ("was", "labels"),
-    [("mm", ["MM"] * 3), ("kgf", ["KGF"] * 3), ("degC", ["deg"] * 3), ("kN", ["north", "south", "north"])],
+    [("mm", ["MM"] * 3), ("kgf", ["KGF"] * 3), ("degC", ["deg"] * 3)],
 )
-def test_a_next_download_with_another_spelling_or_with_places_is_played(tmp_path, was, labels):
-    rig = after(tmp_path, lambda folder: (in_units(folder, range(9), "", [was] * 3), range(9)))
-    assert rig.place(in_units(tmp_path, range(9, 20), "", labels)) is None
+def test_a_next_download_with_another_spelling_is_played(tmp_path, was, labels):
+    rig = after(tmp_path, lambda folder: (in_units(folder, range(9), was, [was] * 3), range(9)))
+    assert rig.place(in_units(tmp_path, range(9, 20), was, labels)) is None
 
 
 def test_a_row_of_counts_that_differs_in_each_download_is_not_taken_for_a_unit(tmp_path):
@@ -924,10 +973,9 @@ def test_a_file_of_staggered_loggers_that_has_only_grown_goes_on_unasked(tmp_pat
 @pytest.mark.parametrize(
     "head",
     [
-        "A (MS1),B (MS2),C (MS3)",
+        "A,B,C\nsection,MS1,MS2,MS3",
         "A,B,C\nsection,MS-1,MS-2,MS-3\nunit,µε,µε,µε",
         "A,B,C\nplace,FT,FB,W\nunit,µε,µε,µε",
-        "A (in),B (out),C (in)\nunit,uStr,uStr,uStr",
     ],
 )
 def test_the_names_of_sections_and_places_are_not_taken_for_units(tmp_path, head):

@@ -121,11 +121,12 @@ def test_temperatures_that_an_earlier_release_lacked_are_asked_about_once_mended
 
 @pytest.mark.parametrize("texts", [("Mar 1", "Mar 2", "Mar 3"), ("Anna", "Ben", "Carl")])
 @pytest.mark.parametrize("unit", ["", "microstrain"])
-def test_a_head_row_whose_text_changes_with_each_download_is_no_unit(tmp_path, texts, unit):
+def test_a_head_row_whose_text_changes_with_each_download_is_ignored_by_its_title(tmp_path, texts, unit):
     rig, toml, readings = Rig(), tmp_path / "site.toml", tmp_path / "readings.csv"
     for count, text in enumerate(texts):
         download(tmp_path, ids := range(5 * count, 5 * count + 8))
         toml.write_text(toml.read_text().replace("top = 3", f'top = 3\nunit = "{unit}"'))
+        toml.write_text(toml.read_text() + 'ignore_units = ["Downloaded"]')
         readings.write_text(readings.read_text().replace("\n", f"\nDownloaded{f',{text}' * 3}\n", 1))
         assert rig.place(load_site(tmp_path, lenient=True)) is None
         rig.play(ids, len(ids))

@@ -7,7 +7,6 @@ from datetime import timedelta
 import pytest
 
 from harness.alarm_rules import play
-from harness.known import known_issue, symptom
 from harness.logger_exports import EXPORTS, NAMES, START, Bench, long
 from oddspan.errors import UserError
 
@@ -195,13 +194,10 @@ def test_a_few_records_that_keep_their_pace_need_no_interval(tmp_path, written, 
     assert (len(bench.read(written(seconds))), bench.site.interval_s) == (3 * len(seconds), interval_s)
 
 
-@known_issue("a logger of 240 s with less jitter writes the same file")
-def test_three_records_whose_jitter_suits_another_interval_get_their_own_or_a_question(tmp_path):
-    bench = Bench(tmp_path)
-    with suppress(UserError):
-        bench.read(together([0, 255, 511]))
-        with symptom():
-            assert bench.site.interval_s == 300
+@pytest.mark.parametrize("seconds", [[0, 255, 511], [0, 560, 1130, 1690], [0, 3400, 6850]])
+def test_a_few_records_are_asked_about_if_no_gap_has_the_interval_that_they_suit(tmp_path, seconds):
+    with pytest.raises(UserError, match=r"too few and uneven.*set interval_seconds"):
+        Bench(tmp_path).read(together(seconds))
 
 
 @pytest.mark.parametrize("count", [3, 4, 5])

@@ -1,7 +1,6 @@
 """Loggers' exports are read rightly, or refused with the setting that settles them."""
 
 import re
-from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 
 import numpy as np
@@ -9,7 +8,6 @@ import pytest
 from numpy import nan
 from numpy.testing import assert_array_equal
 
-from harness.known import known_issue, symptom
 from oddspan.errors import UserError
 
 START = datetime(2027, 3, 16, 8, tzinfo=UTC)
@@ -166,23 +164,31 @@ def test_a_heading_s_zone_counts_though_it_is_a_place_or_part_of_a_word(load, he
 
 
 @pytest.mark.parametrize(
-    "zone",
-    ["UTC+5.5", "UTC/GMT +2", "Etc/GMT+2", "(UTC+01:00) Berlin", "UTC plus 2", "local not UTC", "+2", "ET"],
+    ("heading", "zone", "hours"),
+    [
+        *[("UTC+5.5", "Asia/Kolkata", 5.5), ("UTC+5.30", "+05:30", 5.5), ("UTC/GMT +2", "+02:00", 2)],
+        *[
+            ("Etc/GMT+2", "-02:00", -2),
+            ("(UTC+01:00) Berlin", "Europe/Berlin", 1),
+            ("UTC plus 2", "+02:00", 2),
+        ],
+        *[("local not UTC", "+03:00", 3), ("+2", "Europe/Athens", 2), ("ET", "America/New_York", -4)],
+        *[("EST", "-05:00", -5), ("CST", "Asia/Shanghai", 8), ("BST/GMT", "Europe/London", 0)],
+        *[("CET", "Europe/Berlin", 1), ("BRT", "America/Sao_Paulo", -3)],
+    ],
 )
-def test_a_zone_that_could_mean_two_things_needs_the_setting(load, zone):
+def test_a_zone_that_could_mean_two_things_needs_the_setting(load, heading, zone, hours):
     with pytest.raises(UserError, match="may mean several zones; set time_zone"):
-        load(minute(f"Time ({zone})"))
-    assert load(minute(f"Time ({zone})"), time_zone="+03:00").start == START - timedelta(hours=3)
+        load(minute(f"Time ({heading})"))
+    assert load(minute(f"Time ({heading})"), time_zone=zone).start == START - timedelta(hours=hours)
 
 
-@known_issue("a heading that may mean several zones is not held against `time_zone`")
-@pytest.mark.parametrize("zone", ["EST", "UTC-3.5"])
-def test_a_heading_does_not_give_way_to_a_time_zone_that_it_cannot_mean(load, zone):
-    in_athens, start = load(minute("time"), time_zone="Europe/Athens").start, None
-    with suppress(UserError):
-        start = load(minute(f"time ({zone})"), time_zone="Europe/Athens").start
-    with symptom():
-        assert start != in_athens
+@pytest.mark.parametrize("heading", ["EST", "UTC-3.5", "ET", "CST", "UTC/GMT +7", "BST/GMT"])
+@pytest.mark.parametrize("zone", ["Europe/Athens", "+03:00", "UTC"])
+def test_a_heading_does_not_give_way_to_a_time_zone_that_it_cannot_mean(load, heading, zone):
+    with pytest.raises(UserError, match="cannot mean the time_zone"):
+        load(minute(f"time ({heading})"), time_zone=zone)
+    assert load(minute(f"time ({heading})"), time_zone=zone, headings={"1": "time"}).start
 
 
 @pytest.mark.parametrize(

@@ -122,8 +122,10 @@ def test_a_channel_may_have_two_spellings_of_a_unit_but_not_two_units(load, text
         with pytest.raises(UserError, match=re.escape(f'set ignore_units = ["{units[1]}"]')):
             load(text.format(*units))
         assert second_reading(load(text.format(*units), ignore_units=[units[1]])) == 5
-    for labels in ("µm/m", "microstrain"), ("Deg C", "°C"), ("KN", "kN"), ("north", "south"), ("N", "S"):
+    for labels in ("µm/m", "microstrain"), ("Deg C", "°C"), ("KN", "kN"):
         assert second_reading(load(text.format(*labels))) == 5
+    for places in ["north", "south"], ["N", "S"]:
+        assert second_reading(load(text.format(*places), ignore_units=places if "(" in text else [])) == 5
 
 
 def test_two_units_in_one_channel_are_refused_in_parquet_too(site_with):

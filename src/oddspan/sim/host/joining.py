@@ -258,12 +258,15 @@ class Joining:
         return site.recording.units(site.gauges.read_by(site.reads_by))
 
     def require_units(self) -> None:
-        """Raises UserError if a new or grown file gives a channel in another unit than it has."""
+        """Raises UserError if a new or grown file gives a channel in another unit, or with unfit labels."""
         site, played = self._history.site, self._tally.units if self._tally else {}
         for index, label in self._units().items():
             last = played.get(site.lanes[index], "")
             if fault := unit_fault(site.channels[index], label, site.reads_by, last):
                 raise UserError(fault)
+        assert site.recording and site.gauges
+        for fault in site.recording.label_faults(site.gauges.read_by(site.reads_by)):
+            raise UserError(fault)
 
     def require_interval(self) -> None:
         """Raises UserError if a new file's only scan would be split, for want of the last one's interval."""

@@ -141,7 +141,10 @@ class Columns:
         self.values = [self._roles.index("value")] if self.long else list(self.of_sensors.values())
         self.read = {column for column in (*used, *self.values) if column is not None} or {0}
         self.units = [n for n, role in enumerate(self._roles) if self.long and role in ("unit", "units")]
-        unread = [n for n, cell in enumerate(header) if cell and n not in self.read and n not in self.units]
+        self.kinds = [n for n, role in enumerate(self._roles) if self.long and role == "values_are"]
+        """As in an export, which says whether baselines have been subtracted."""
+        described = {*self.read, *self.units, *self.kinds}
+        unread = [n for n, cell in enumerate(header) if cell and n not in described]
         if not self.values:
             self._advise_long(record, unread)
         for column in unread:

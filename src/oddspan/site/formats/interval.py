@@ -144,6 +144,11 @@ def infer_interval(series: Sequence[SensorTimes], round_us: int) -> int:
             both = f"{seconds(interval_us)} from {seconds(rival_us)}"
             cure = f"to give the logger's interval, {how_to_set('interval_seconds')}"
             raise NoGrid(f"the records are too few and uneven to tell {both}; {cure}")
+        if interval_us != round_us and gaps.most < PACE_GAPS and not gaps.near(interval_us, SLIGHT).any():
+            cure = f"to give the logger's interval, {how_to_set('interval_seconds')}"
+            raise NoGrid(
+                f"the records are too few and uneven to show that it is {seconds(interval_us)}; {cure}"
+            )
         return interval_us
     if not cycle_us and _filled(series, slow_us, outages=1) < 1 - ODD_SHARE:
         slow_us = max(_between_spells(series, gaps.quantile(0.5)), round_us)

@@ -106,10 +106,11 @@ class ParquetSource(ReadingsSource):
 
     def batches(self) -> Iterator[Batch]:
         columns, count = self.columns, len(self.columns.values)
-        for column in columns.units:
+        for column in columns.units + columns.kinds:
+            found = self._row_units if column in columns.units else self._row_kinds
             for _, frame in self._slices([*columns.names, column]):
                 with _reading(self.path):
-                    self._row_units.update(zip(*map(_texts, frame.unique(maintain_order=True)), strict=True))
+                    found.update(zip(*map(_texts, frame.unique(maintain_order=True)), strict=True))
         for first, frame in self._slices([*columns.values, *self._round, *columns.names, *columns.clock]):
             # A narrow float stands for the decimal that it prints as, without its binary error.
             values = frame[:, :count].cast({pl.Float32: pl.String}).cast(pl.Float64).to_numpy()

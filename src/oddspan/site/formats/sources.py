@@ -6,7 +6,7 @@ import zlib
 from abc import ABC, abstractmethod
 from collections import Counter
 from collections.abc import Iterator, Sequence
-from itertools import chain
+from itertools import chain, compress
 from pathlib import Path
 from typing import Final, NamedTuple
 
@@ -133,6 +133,7 @@ class ReadingsSource(ABC):
         """All its cells in those rows."""
         self._row_units: Counter[tuple[str, str]] = Counter()
         """The names in a long file, with the units beside them."""
+        self._row_kinds: set[tuple[str, str]] = set()
         self.notices, self.stamps = list(self.columns.notices), Written()
         self.strangers: dict[str, int] = {}
         """The number, below 0, of each name in a long file that is passed over."""
@@ -153,6 +154,19 @@ class ReadingsSource(ABC):
         for name, unit in self._row_units:
             if (sensor := self.sensors.get(name)) is not None:
                 yield sensor, unit.strip()
+
+    def heading_labels(self) -> Iterator[tuple[int, str]]:
+        """Each sensor whose heading has more than its name, with that."""
+        for own, column in self.columns.of_sensors.items():
+            label = sensor_and_unit(self.header[column], self.sensors)[1]
+            if label and label not in (self.stated.ignore_units or ()):
+                yield own, label
+
+    def subtracted(self) -> Iterator[tuple[int, str]]:
+        """Once all is read: each sensor whose values it says are not raw, with their kind."""
+        for name, kind in sorted(self._row_kinds):
+            if kind.strip() in ("zeroed", "compensated") and (sensor := self.sensors.get(name)) is not None:
+                yield sensor, kind.strip()
 
     def shared_units(self) -> list[str]:
         """The labels of a long file's whole column of values."""
@@ -200,7 +214,9 @@ class CsvSource(ReadingsSource):
         names = all(sensors.get(table.own_header[column].strip()) is not None for column in columns.values)
         table.expect(clock, columns.values, max(columns.read) + 1, names)
         table.headings = list(map(role, table.header))
-        self.first_row, self._described, self.numerals = table.first_row, table.under, table.numerals
+        self.first_row, self.numerals = table.first_row, table.numerals
+        kept = [title not in (stated.ignore_units or ()) for title in table.under[0]]
+        self._described = [[*compress(cells, kept)] for cells in table.under]
         self.under = ["".join(units_among(cells, stated)[:1]) for cells in table.under]
 
     def batches(self) -> Iterator[Batch]:
@@ -217,6 +233,8 @@ class CsvSource(ReadingsSource):
             rounds = np.empty(0, np.int64) if columns.round is None else rows.rounds(rows.whole("round"))
             for column in columns.units:
                 self._row_units.update(zip(rows.text("sensor"), rows.at(column), strict=True))
+            for column in columns.kinds:
+                self._row_kinds.update(zip(rows.text("sensor"), rows.at(column), strict=True))
             yield Batch(rows.numbers, rounds, stamps, own, values.T)
         self.notices += self.table.notices
         first = zones_in(list(chain.from_iterable(self.table.titles)))

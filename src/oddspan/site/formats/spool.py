@@ -30,7 +30,7 @@ from oddspan.site.formats.text import shown
 from oddspan.site.formats.timed import TimedReadings
 from oddspan.site.formats.timeline import Timeline, why_twice
 from oddspan.site.formats.times import SECOND_US, Times, as_datetime
-from oddspan.site.formats.units import common_labels, known_units, require_one_unit
+from oddspan.site.formats.units import beside_units, common_labels, known_units, require_one_unit
 from oddspan.site.relays import RELAY
 from oddspan.site.settings import SLOTS_PER_SECOND, SiteSettings, how_to_add, how_to_set
 from oddspan.site.values import Readings, in_range, to_steps
@@ -63,6 +63,11 @@ class Contents(Struct):
     """By how much its last record comes before the time of its round."""
     units: dict[str, list[int]] = {}
     """The sensors of each label that is known to be a unit, or that a whole channel has."""
+    beside_units: dict[str, list[int]] = {}
+    """The sensors of each unknown label, where others of their channel have a known unit in its place."""
+    heading_labels: dict[int, str] = {}
+    subtracted: dict[int, str] = {}
+    """Both go by sensor, as in `ReadingsSource`."""
     has_spare_values: bool = False
     """Whether any value is passed over for one that is nearer to its round."""
 
@@ -246,6 +251,9 @@ class SpoolWriter:
             [each for each in labels if each[1] not in ignored], heard.tolist(), channel_of
         )
         contents.units = common | known_units(labels, channel_of, self._stated)
+        contents.beside_units = beside_units(labels, channel_of, self._stated)
+        contents.heading_labels = dict(self._source.heading_labels())
+        contents.subtracted = dict(self._source.subtracted())
         contents.has_spare_values = bool(self._cells.passed_over)
         contents.layout = sha256(self._round_heard[: self._rounds].tobytes()).digest()
         if self._beyond and not contents.heard:

@@ -6,6 +6,7 @@ from contextlib import suppress
 from datetime import UTC, datetime, timedelta, timezone, tzinfo
 from functools import cache
 from typing import Final, NamedTuple
+from zoneinfo import ZoneInfo, available_timezones
 
 import numpy as np
 from numpy.typing import NDArray
@@ -46,6 +47,9 @@ _AFTER_A_TIME: Final = re.compile(
     r"( ?[+-]\d\d:?\d\d|[+-]\d\d|Z)(?!\w|[:./-]\w)"
 )
 """A bare offset. A period, such as `08:00-10:00`, has none."""
+_HOURS: Final = re.compile(r"(?i)(?:(?<![\d:])[+-]|utc|gmt|plus|minus) ?(\d\d?)(?:[.,](\d+)|:?(\d\d))?")
+_YEARS: Final = 2005, 2025
+"""In which a zone's letters and offsets are looked up."""
 _SKIPPED: Final = (
     "if the logger kept winter time, give its offset instead; "
     "if import-toa5 wrote this file, import again with --replace, now that the zone is set"
@@ -171,4 +175,43 @@ def zone_of(label: list[str], settings: ReadingsSettings) -> tzinfo | None:
     if (named := _OF_A_ZONE.search(text := _joined(label))) and not settings.time_zone:
         where = f"in {named[0]}" if named[0].isalpha() and not named[1] else f"under {text!r}"
         raise BadStamp(0, f"is {where}, which may mean several zones; {how_to_set('time_zone')}")
-    return time_zone(settings.time_zone) if settings.time_zone else None
+    zone = time_zone(settings.time_zone) if settings.time_zone else None
+    if named and zone and not _may_mean(text, zone):
+        cure = "give time_zone a zone that it can mean; if the heading is wrong, replace it with headings"
+        raise BadStamp(0, f"is under {text!r}, which cannot mean the time_zone {settings.time_zone}; {cure}")
+    return zone
+
+
+def _may_mean(text: str, zone: tzinfo) -> bool:
+    """By any of its letters or numbers. One that has none that are known may mean any zone."""
+    meanings = {
+        name
+        for letters in re.findall(r"\b[A-Z]{1,3}T\b", text.replace("GMT", ""))
+        for name in (letters, f"{letters[:-1]}ST")[: 1 + (len(letters) == 2)]
+        if name in _offsets_by_letters()
+    }
+    own = _all_names_of(zone)
+    if not any(map(str.isalpha, own - {"UTC"})):
+        meanings = {offset for letters in meanings for offset in _offsets_by_letters()[letters]}
+    for hours, decimals, minutes in _HOURS.findall(text):
+        shares = (
+            [minutes or "00"]
+            if not decimals
+            else [f"{float(f'.{decimals}') * 60:02.0f}", decimals.ljust(2, "0")]
+        )
+        # POSIX counts westwards.
+        meanings |= {f"{sign}{hours:0>2}:{share}" for sign in "+-" for share in shares}
+    return not meanings or bool(meanings & own)
+
+
+def _all_names_of(zone: tzinfo) -> set[str]:
+    return {name for year in _YEARS for name in names_of(zone, year)}
+
+
+@cache
+def _offsets_by_letters() -> dict[str, set[str]]:
+    found: dict[str, set[str]] = {}
+    for zone in map(ZoneInfo, available_timezones()):
+        for day in (datetime(year, month, 1, tzinfo=zone) for year in _YEARS for month in (1, 7)):
+            found.setdefault(f"{day:%Z}", set()).add(day.isoformat()[19:])
+    return found

@@ -81,6 +81,18 @@ def known_units(
     return units
 
 
+def beside_units(
+    labels: Sequence[tuple[int, str]], channel_of: Callable[[int], int], stated: ReadingsSettings
+) -> dict[str, list[int]]:
+    with_units = {channel_of(n) for own in known_units(labels, channel_of, stated).values() for n in own}
+    found: dict[str, list[int]] = {}
+    for sensor, label in labels:
+        is_unknown = _bare(label) and not unit_of(label) and label not in (stated.ignore_units or ())
+        if is_unknown and channel_of(sensor) in with_units:
+            found.setdefault(label, []).append(sensor)
+    return found
+
+
 def common_labels(
     labels: Sequence[tuple[int, str]], heard: Iterable[int], channel_of: Callable[[int], int]
 ) -> dict[str, list[int]]:
@@ -103,24 +115,33 @@ def _may_differ(label: str, other: str) -> bool:
     return differ(label, other) if unit_of(label) and unit_of(other) else _bare(label) != _bare(other)
 
 
-def unit_notice(channel: Channel, label: str) -> str | None:
-    """For a label that is neither known to be the channel's unit, nor known to be another."""
-    if not channel.unit or differ(label, channel.unit) or not _may_differ(label, channel.unit):
-        return None
-    return f"the readings file gives channel {channel.name} in {label}, which is taken to mean {channel.unit}"
+def heading_fault(labelled: Iterable[tuple[str, str, Channel]], stated: ReadingsSettings) -> str | None:
+    """Takes each sensor with the label in its heading. One that is no unit may be part of another's name."""
+    unknown = {
+        label: name
+        for name, label, channel in labelled
+        if not unit_of(label) and _bare(label) not in ("", _bare(channel.unit))
+    }
+    for label, name in unknown.items():
+        return (
+            f"the readings file's heading for {name} also says {label!r}, which is no known unit, so the"
+            " column may be another sensor's; if it is, list its heading in ignore; if that is the unit, give"
+            f" it to the channel; if it is only a label, {how_to_add(stated, ignore_units=[*unknown])}"
+        )
+    return None
+
+
+def baseline_fault(name: str, kind: str) -> str:
+    return (
+        f"the readings file says that its values of {name} are {kind} already, so its baseline would be"
+        " subtracted twice; play the raw readings, or empty zero and per_kelvin in sensors.csv"
+    )
 
 
 def unit_fault(channel: Channel, label: str, stated: ReadingsSettings, last: str = "") -> str | None:
-    """Why a file cannot have that label. The `last` file's counts unless it is the channel's own unit.
-
-    One of the two must be a unit, as a head's row may as well hold a date or a name.
-    """
-    has_unit = unit_of(label) or unit_of(last) or _bare(last) == _bare(channel.unit)
-    if differ(label, channel.unit):
-        unit, verb = channel.unit, "is"
-    elif last and has_unit and _may_differ(label, channel.unit) and _may_differ(label, last):
-        unit, verb = last, "has been"
-    else:
+    """Why a file cannot have that label. The `last` file's counts if the channel has no unit."""
+    unit, verb = (channel.unit, "is") if channel.unit else (last, "has been")
+    if not (unit and _may_differ(label, unit)):
         return None
     return (
         f"the readings file gives channel {channel.name} in {label}, but it {verb} in {unit}, and no unit is"
