@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING
 from oddspan.errors import UserError
 
 if TYPE_CHECKING:
+    from oddspan.api.exceedances import Exceedance
     from oddspan.api.models import Alarm, Event, Revision, Round, SensorValue
     from oddspan.arrays import ArrayVerdict, verdict
     from oddspan.client import follow
@@ -16,6 +17,7 @@ __all__ = [
     "Alarm",
     "ArrayVerdict",
     "Event",
+    "Exceedance",
     "Remote",
     "Results",
     "Revision",
@@ -31,7 +33,7 @@ __all__ = [
 def __getattr__(name: str) -> object:
     # Every process imports this package, and most never need the client.
     if name in __all__:
-        homes = "api.models", "arrays", "client", "results", "remote"
+        homes = "api.models", "api.exceedances", "arrays", "client", "results", "remote"
         modules = (import_module(f"oddspan.{home}") for home in homes)
         return next(getattr(module, name) for module in modules if hasattr(module, name))
     raise AttributeError(f"module 'oddspan' has no attribute {name!r}")

@@ -16,6 +16,7 @@ from typing import Any, Final, TypeVar
 import httpx
 import msgspec
 
+from oddspan.api.exceedances import Exceedance
 from oddspan.api.fetched import Asked
 from oddspan.api.headers import STALE
 from oddspan.api.models import (
@@ -35,6 +36,8 @@ from oddspan.api.models import (
     Status,
     Works,
 )
+from oddspan.api.periods import NEVER_MS
+from oddspan.api.times import iso
 from oddspan.api.trends import with_histograms
 from oddspan.errors import UserError
 from oddspan.net.outbound import UNUSABLE, route_to
@@ -47,6 +50,7 @@ SILENCE_S: Final = 5.0
 WORKING_S: Final = 10.0
 """A station that works on a round for this long is left for the next, which gets twice as long."""
 _PAGE_TIMEOUT_S: Final = 60.0
+_FILING_S: Final = 60.0
 _RETRY_S: Final = 0.5
 _PAGE: Final = 1000
 _LISTED_STATES: Final = ("new", "standing", "shelved", "returned")
@@ -214,6 +218,20 @@ class StationSource:
                 found += page
         found.sort(key=lambda each: (_LISTED_STATES.index(each.state), -each.raised_round))
         return map(msgspec.json.encode, found)
+
+    def exceedances(self, since_ms: int = -NEVER_MS, until_ms: int = NEVER_MS) -> list[bytes] | None:
+        """It waits for a station that is still filing them, as after an upgrade."""
+        patient, found = StationSource(self._url, self._token, _FILING_S), list[bytes]()
+        ends = {"since": since_ms, "until": until_ms}
+        query = {name: iso(time_ms) for name, time_ms in ends.items() if abs(time_ms) < NEVER_MS}
+        with self._reading() as client:
+            probe = client.get(f"{self._url}/api/exceedances", params={"limit": 0})
+            if probe.status_code == httpx.codes.NOT_FOUND:
+                return None
+            while page := patient._page(client, "exceedances", list[msgspec.Raw], limit=_PAGE, **query):
+                found += map(bytes, page)
+                query["until"] = decode(found[-1], Exceedance).time
+        return found
 
     def revisions(self) -> Iterator[bytes]:
         with self._reading() as client:

@@ -3,7 +3,7 @@
 import os
 import subprocess
 import sys
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, replace
 from datetime import UTC, date, datetime, time, timedelta
@@ -11,7 +11,9 @@ from itertools import islice, takewhile
 from pathlib import Path
 from typing import TYPE_CHECKING, Final, Literal
 
+from oddspan.api.exceedances import Exceedance
 from oddspan.api.fetched import FetchedHistory, Snapshot
+from oddspan.api.intervals import seconds
 from oddspan.api.iso import parsed
 from oddspan.api.models import (
     Alarm,
@@ -26,8 +28,10 @@ from oddspan.api.models import (
     Status,
 )
 from oddspan.api.periods import NEVER_MS, Rounds, Stretches, joined, parts_of
+from oddspan.api.times import unix_ms
 from oddspan.client import StationSource, decode
 from oddspan.errors import UserError
+from oddspan.exceedances.from_rounds import exceedances_of
 from oddspan.exports import tables
 from oddspan.exports.sources import RUN_FILES, ResultSource, RoundsOnlySource, run_source
 from oddspan.exports.stored import StoreSource
@@ -79,17 +83,13 @@ class Results:
 
         That is a `range`, unless the log's times go back and so leave gaps in it.
         """
-        earliest = moment(start, time.min) if start else None
-        latest = moment(end, time.max) if end else None
-        if earliest and latest and latest < earliest:
-            raise UserError(f"the end, {end}, comes before the start, {start}")
+        since_ms, until_ms = _span_ms(start, end)
         if isinstance(self._source, StationSource):
             self._source.catch_up()
         within = self._existing(range(max(first, 0), sys.maxsize if last is None else last + 1))
-        if not (earliest or latest):
+        if not (start or end):
             return within
-        since_ms = -((_UNIX - earliest) // _MS) if earliest else -NEVER_MS
-        found = self._source.period(since_ms, (latest - _UNIX) // _MS + 1 if latest else NEVER_MS)
+        found = self._source.period(since_ms, until_ms)
         if kept := joined(
             range(max(each.start, within.start), min(each.stop, within.stop)) for each in found
         ):
@@ -185,6 +185,20 @@ class Results:
         alarms = (decode(body, Alarm) for body in self._source.alarms())
         return (each for each in alarms if rounds is None or each.raised_round in rounds)
 
+    def exceedances(self, start: When | None = None, end: When | None = None) -> list[Exceedance]:
+        """Each time that readings passed a limit, in order. One with a part in the period is given whole."""
+        since_ms, until_ms = _span_ms(start, end)
+        if (bodies := self._source.exceedances(since_ms, until_ms)) is not None:
+            found: Iterable[Exceedance] = (decode(body, Exceedance) for body in bodies)
+        else:
+            found = exceedances_of(self.rounds(), self.late(), self.revisions(), self.overview(), self.layout)
+
+        def is_within(each: Exceedance) -> bool:
+            first_ms, last_ms = (unix_ms(moment(when, time.min)) for when in (each.time, each.last_time))
+            return first_ms < until_ms and since_ms <= last_ms
+
+        return list(filter(is_within, found))[::-1]
+
     def revisions(self, rounds: Rounds | None = None) -> list[Revision]:
         """The site's revisions, by number. With `rounds`, only those under which that stretch was judged.
 
@@ -230,6 +244,8 @@ class Results:
             return tables.value_rows(self.round_values(rounds), self.meanings())
         if table == "revisions":
             return tables.revision_rows(self.revisions(rounds))
+        if table in tables.OF_EXCEEDANCES:
+            return tables.exceedance_rows(self._exceedances_in(rounds), table)
         if table == "events":
             return map(tables.event_row, self.events(rounds))
         if table == "alarms":
@@ -239,6 +255,14 @@ class Results:
     def meanings(self) -> tables.Meanings:
         """Whether each channel's values are raw, zeroed or compensated, under each revision."""
         return tables.Meanings([] if isinstance(self._source, RoundsOnlySource) else self.revisions())
+
+    def _exceedances_in(self, rounds: Rounds | None) -> list[Exceedance]:
+        """By those rounds' times."""
+        if rounds is None:
+            return self.exceedances()
+        within = self._within(rounds)
+        ends = [each.time for n in (*within[:1], *within[-1:]) for each in self.rounds(range(n, n + 1))]
+        return self.exceedances(*sorted(ends, key=seconds)) if ends else []
 
     def _within(self, rounds: Rounds | None) -> Rounds:
         if rounds is None:
@@ -292,6 +316,16 @@ def _fullest(own: Round, late: list[Round]) -> Round:
     unreached = [name for name in best.unreached if name in missed]
     covered = best.covered + len(best.unreached) - len(unreached)
     return replace(best, round=own.round, time=own.time, unreached=unreached, covered=covered)
+
+
+def _span_ms(start: When | None, end: When | None) -> tuple[int, int]:
+    """Its end is not included."""
+    earliest = moment(start, time.min) if start else None
+    latest = moment(end, time.max) if end else None
+    if earliest and latest and latest < earliest:
+        raise UserError(f"the end, {end}, comes before the start, {start}")
+    since_ms = -((_UNIX - earliest) // _MS) if earliest else -NEVER_MS
+    return since_ms, (latest - _UNIX) // _MS + 1 if latest else NEVER_MS
 
 
 def _open(source: Where, token: str | None, site: Where | None) -> ResultSource:

@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
-from harness.web.fake import decide, served
+from harness.web.fake import decide, decide_exactly, served
 from harness.web.helpers import eventually, get, http, small_site
 from oddspan.alarms.fetches import Fetches, snapshot_request
 from oddspan.log.fetches import Pieces
@@ -26,6 +26,8 @@ def url(tmp_path_factory):
     with served(small_site(folder), folder, token="t" * 16, local=True) as cluster:
         cluster.health.append(Gauge(0, np.arange(2), np.arange(1)).report(11, 1, 10, np.ones(2), np.ones(2)))
         cluster.save_late(decide(cluster.site, 1))
+        cluster.edit(toml={"top = 5": "top = 5\nhigh = 9"})
+        cluster.save_late(msgspec.structs.replace(decide_exactly(cluster.site, 2, [99] * 40), revision=1))
         cluster.pending += [decide(cluster.site, number, [4]) for number in (12, 13, 14)]
         works = {"sensors": ["S20"], "region": {"x": [30, 31]}, "seconds": 60}
         http.post(f"{cluster.urls[0]}/api/works", json=works).raise_for_status()
@@ -71,7 +73,7 @@ def test_every_answer_fits_its_schema(url):
                 answer, content["application/json"]["schema"], description["components"]["schemas"]
             ), path
             checked += 1
-    assert checked == 34
+    assert checked == 35
 
 
 def test_the_manual_names_every_route_and_metric(url):

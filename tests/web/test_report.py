@@ -9,6 +9,7 @@ import pytest
 from playwright.sync_api import expect
 
 import oddspan
+from harness.overloads import Overloads
 from harness.sites import edit_site, write_site
 from harness.web import dashboard
 from harness.web.fake import START, decide, served
@@ -148,7 +149,8 @@ def test_the_report_opens_in_plain_words_and_says_where_each_alarm_is(cluster, r
         "It last lay 40.8 times the threshold from the other readings."
     )
     expect(page.locator("#opening")).to_contain_text(
-        "3 sensors gave no reading, the first of them since 2027-03-02 08:31:00. 93.75% of all"
+        "93.75% of the readings that were due were judged. "
+        "The last exact verdict, on 2027-03-02 08:35:30, lacked 3 sensors."
     )
     expect(page.locator(".case h3")).to_contain_text("at x 100, y 0, z 10 m")
     expect(page.locator("td", has_text="3 sensors unreached")).to_contain_text(
@@ -243,6 +245,20 @@ def test_a_flood_is_cut_short_but_no_comment_is_left_out(cluster, read, monkeypa
     expect(page.locator(".case")).to_have_count(report_page.MOST_TRENDS)
     for words in "Loose gauge", "9 milder ones", "4 sensors unreached":
         expect(page.locator("body")).to_contain_text(words)
+
+
+@pytest.mark.parametrize("width", [320, 390, 720, 1280])
+def test_no_table_is_wider_than_the_screen(tmp_path, visit, width):
+    story = Overloads(7, tmp_path / "story")
+    with served(story.site, tmp_path / "story") as played:
+        list(story.play(played))
+        played.save(charges=[(3, PARTS)])
+        works = {"sensors": ["S1"], "seconds": 3600}
+        http.post(f"{played.urls[0]}/api/works", json=works).raise_for_status()
+        (path := tmp_path / "report.html").write_text(report(oddspan.Results(played.urls[0])), "utf-8")
+    page = visit(path.as_uri(), width=width)
+    expect(page.locator("#exceedances, #gaps, #late-verdicts, #works, #batteries")).to_have_count(5)
+    assert page.evaluate("document.documentElement.scrollWidth <= innerWidth")
 
 
 def test_revisions_and_batteries_are_listed(cluster, read):

@@ -5,15 +5,18 @@ from contextlib import closing
 from datetime import timedelta
 from unittest.mock import patch
 
+import numpy as np
 import pytest
 from msgspec import structs
 
 import oddspan
+from harness.overloads import limited_site, save_readings
 from harness.processes import oddspan as command
-from harness.web.fake import START, Log, decide, indexed, save_findings
+from harness.web.fake import START, Log, decide, indexed, save_findings, served
 from harness.web.helpers import small_site
 from oddspan.alarms import snapshot
 from oddspan.alarms.notes import Act, encode_note
+from oddspan.exceedances.register import FILE
 from oddspan.exports.stored import StoreSource
 from oddspan.log.reader import StoreReader
 from oddspan.log.record import Identity, LogHead
@@ -76,6 +79,33 @@ def test_a_backup_gives_the_same_report_without_reading_its_early_rounds_or_clos
     assert quick == in_full(folder, site, tmp_path) and all(f"S{n}" in quick for n in (5, 7, 11))
     events = oddspan.Results(backup, site=site.folder).events(open_in=4100)
     assert {each.alarm for each in events} == {"outlier-7-2", "outlier-5-12", "outlier-11-4112"}
+
+
+@pytest.mark.parametrize("register", ["sound", "damaged", "absent"])
+def test_a_backup_gives_its_exceedances_without_its_early_rounds_if_it_has_the_register(tmp_path, register):
+    site, readings = limited_site(tmp_path, 8), np.zeros((1200, 8))
+    readings[5:, 0], readings[100::100, 2] = 50, 90
+    identity = Identity("log", int(START.timestamp()), site.fingerprint, ("a", "b"))
+    with served(site, tmp_path) as log:
+        log.tip = LogHead.origin(identity)
+        save_readings(log, readings[:1150])
+        oddspan.Results(log.urls[0]).exceedances()
+        log.stop(0)
+    save_readings(log, readings[1150:])
+    with closing(Store(folder := log.options[0].folder)) as store:
+        store.open()
+        store.write(Write(identity, State(saved=log.tip), [*log.entries, *log.notes]))
+    backup = tmp_path / "backup"
+    assert command("backup", folder, backup).returncode == 0
+    if register != "sound":
+        (backup / FILE).unlink()
+    if register == "damaged":
+        (backup / FILE).write_text("Damaged" * 99)
+    with patch.object(StoreReader, "rounds", autospec=True, side_effect=StoreReader.rounds) as rounds:
+        found = oddspan.Results(backup, site=site.folder).exceedances()
+    assert [each.round for each in found] == [5, *range(100, 1200, 100)]
+    assert found[0].last_time == "2027-03-02T18:29:30Z"
+    assert (sum(call.args[2] for call in rounds.call_args_list) < 100) == (register == "sound")
 
 
 @pytest.mark.parametrize("fault", ["damaged", "of another log"])

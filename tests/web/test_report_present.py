@@ -46,7 +46,7 @@ def test_an_outlier_that_has_become_resettable_a_second_time_awaits_its_reset(tm
     assert "until an engineer resets it" in words(backtested(tmp_path, readings))
 
 
-@pytest.mark.parametrize(("over", "gravest"), [(2, "S30,"), (40, "1 sensor of strain beyond a limit")])
+@pytest.mark.parametrize(("over", "gravest"), [(2, "S30,"), (40, "S30,"), (100, "S0,")])
 def test_a_limit_alarm_counts_and_ranks_by_those_that_are_still_beyond(tmp_path, over, gravest):
     readings = np.full((60, 40), 95.0)
     readings[5:15, :14] = 120
@@ -56,10 +56,19 @@ def test_a_limit_alarm_counts_and_ranks_by_those_that_are_still_beyond(tmp_path,
     assert f"The gravest is {gravest}" in text and "1 sensor of strain beyond a limit S0 at x 0," in text
 
 
+@pytest.mark.parametrize("query", [QUERY, {}], ids=["with a threshold", "with limits alone"])
+def test_a_gauge_that_has_just_passed_its_limit_is_not_graver_than_members_far_beyond_theirs(tmp_path, query):
+    readings = np.zeros((60, 40))
+    readings[5:, :5], readings[40:, 30] = -250, 75
+    channels = dict.fromkeys(["hanger", "deck"], query | {"low": -40, "high": 60})
+    text = words(backtested(tmp_path, readings, channels, channel_of=np.arange(40) // 20))
+    assert "The gravest is 5 sensors of hanger beyond a limit" in text
+
+
 @pytest.mark.parametrize(
     ("off", "where"),
     [
-        ([*range(5, 45)], "40 sensors at x 5 to 44, y 0, z 0 m, for"),
+        ([*range(5, 45)], "40 sensors at x 5 to 44, y 0, z 0 m Coverage"),
         ([*range(5, 45), *range(200, 240)], "80 sensors at x 5 to 44, y 0, z 0 m and at x 200 to 239, y 0"),
     ],
 )
@@ -67,7 +76,9 @@ def test_a_blind_part_does_not_reach_to_a_lone_dead_sensor(tmp_path, off, where)
     readings = np.zeros((12, 300))
     readings[4:, [*off, 290]] = np.nan
     channels, channel_of = {"strain": QUERY, "tilt": QUERY}, np.arange(300) % 10 // 9
-    assert f"was of {where}" in words(backtested(tmp_path, readings, channels, channel_of=channel_of))
+    assert f"A part was blind: {where}" in words(
+        backtested(tmp_path, readings, channels, channel_of=channel_of)
+    )
 
 
 @pytest.mark.parametrize("seed", range(12))
@@ -84,7 +95,7 @@ def test_coverage_is_the_share_of_the_due_readings_that_came(tmp_path, seed):
     text = words(backtested(tmp_path, readings, channels, toml, channel_of=channel_of))
     coverage = float(re.search(r"Coverage ([\d.]+)%", text)[1])
     assert coverage == pytest.approx(100 * came.sum() / due.sum(), abs=0.011)
-    assert ("Availability 100%" in text and "missing at times" not in text) == (came == due).all()
+    assert ("Availability 100%" in text and "missed one or more" not in text) == (came == due).all()
 
 
 def test_a_limit_outside_the_range_is_said_not_to_alarm(tmp_path):
@@ -118,7 +129,7 @@ def test_a_slow_record_that_falls_into_the_next_round_is_not_missed(tmp_path):
     readings = np.zeros((60, 20))
     readings[~np.isin(np.arange(60), [0, 11, 20, 31, 41, 50]), 10:] = np.nan
     text = words(backtested(tmp_path, readings, toml=slow_ones(range(10, 20), 10)))
-    assert "Availability 100%" in text and "missing at times" not in text
+    assert "Availability 100%" in text and "missed one or more" not in text
 
 
 def test_no_catch_is_promised_of_an_outlier_outside_the_range(tmp_path):

@@ -11,7 +11,6 @@ import pytest
 from msgspec import structs
 
 import oddspan
-from harness.known import cases, known_issue, symptom
 from harness.sites import with_cells, write_site
 from harness.web import dashboard
 from harness.web.fake import START, as_watched, decide_exactly, served
@@ -35,8 +34,59 @@ def test_a_lasting_loss_of_a_part_is_a_gap_with_its_place_and_time(cluster, how)
     cluster.save(times=10)
     text = words(cluster)
     assert "all the time" not in text and "Availability 50.00% 1 gap, 10 min in all" in text
-    assert "20 sensors at x 200 to 390, y 0, z 0 to 19 m, for 10 min from 2027-03-02 08:35:00" in text
+    assert "08:35:00 2027-03-02 08:45:00 10 min 10–29 A part was blind: 20 sensors at x 200 to 390," in text
     assert "had not resumed" not in text
+
+
+def test_a_short_loss_of_many_does_not_get_the_length_of_a_long_loss_of_few(cluster):
+    for lost in [(0, 8)] * 10 + [(0, 30)] + [(0, 8)] * 9:
+        cluster.save(unreached=[lost])
+    row = "10 min 0–19 A part was blind: 8 sensors throughout at x 0 to 70, y 0, z 13 to 20 m, and up to 30"
+    assert row in words(cluster)
+    cluster.save(unreached=[(30, 40)])
+    assert "A part was blind: changing sensors at x 0 to 390, y 0, z 0 to 20 m, and up to 30" in words(
+        cluster
+    )
+
+
+def test_a_period_inside_an_outage_does_not_date_the_stop_by_its_own_start(cluster):
+    save_from(cluster, 0, 10)
+    save_from(cluster, 120, 10)
+    assert "stopped on 2027-03-02 08:35:00" in words(cluster, "2027-03-02T08:32", "2027-03-02T10:00")
+    text = words(cluster, "2027-03-02T09:00", "2027-03-02T10:00")
+    assert "had not resumed by the end" in text and "stopped on" not in text
+
+
+def test_a_past_period_does_not_open_with_today_s_batteries(cluster):
+    cluster.save(times=10)
+    cluster.save(charges=[(3, 9400)])
+    cluster.save(unreached=[(3, 4)], times=3)
+    opening, rest = words(cluster, end="2027-03-02T08:33").split("Alarms ·")
+    assert "batter" not in opening and "Batteries, as of the newest round" in rest
+
+
+def test_an_acknowledgement_that_a_second_rise_has_outdated_is_followed_by_that_rise(cluster):
+    cluster.save(outliers=[4], times=3)
+    act(cluster, "outlier-4-2", "Seen")
+    cluster.save(outliers={4: (12026, 9632)}, times=3)
+    told = r"not acknowledged since it rose again .*Acknowledged by day shift: Seen \S+ \S+ Raised again"
+    assert re.search(told, words(cluster))
+
+
+def test_a_station_that_is_working_out_its_alarms_is_in_no_outage(cluster):
+    cluster.save(times=6)
+    status = Status("a", "a", ["a", "b"], 5, True, False, reason="working out its alarms", indexing=True)
+    with patch.object(oddspan.Results, "status", return_value=status):
+        assert "monitored all the time" in words(cluster)
+
+
+def test_the_readings_of_a_late_logger_count_as_monitored(cluster):
+    cluster.edit(toml={"threshold = 4.0": "threshold = 5.0"})
+    for number in range(10):
+        cluster.save(read(cluster, number, 0, unreached=[(20, 40)]))
+    for tick in range(8):
+        cluster.save_late(read(cluster, tick, 0))
+    assert "Availability 80.00% 1 gap, 60 s in all Coverage 90.00%" in words(cluster)
 
 
 def test_a_few_dead_sensors_are_no_gap_but_are_told(cluster):
@@ -44,8 +94,8 @@ def test_a_few_dead_sensors_are_no_gap_but_are_told(cluster):
     cluster.save(unreached=[(0, 2)], times=10)
     text = words(cluster)
     assert "Availability 100% 0 gaps" in text and "all the time" not in text
-    assert "At the end, 2 sensors gave no reading , the first of them since 2027-03-02 08:31:00." in text
-    assert "1 other sensor went missing at times" in text
+    assert "The last exact verdict, on 2027-03-02 08:35:30, lacked 2 sensors." in text
+    assert "3 sensors missed one or more" in text
 
 
 def test_a_half_that_is_blind_in_two_rounds_of_every_three_is_monitored_for_a_third(cluster):
@@ -77,7 +127,7 @@ def test_a_low_battery_is_dead_once_its_sensor_alone_is_no_longer_heard(cluster)
     cluster.save(unreached=[(3, 4), (7, 8)], times=3)
     cluster.save(status="refused")
     text = words(cluster)
-    assert "1 sensor has a dead battery. 1 other sensor has reported a low battery." in text
+    assert "2 sensors had a low or dead battery." in text and "Low or dead batteries 2 1 dead;" in text
     assert "S3 Dead – 2027-03-02 08:30:00 Unreached from 2027-03-02 08:30:30" in text and "6.00%" not in text
     assert "S7 80.00% 1600 2027-03-02 08:30:00 Unreached from" in text
 
@@ -278,7 +328,7 @@ def test_a_lost_part_keeps_its_place_though_it_leaves_a_channel_too_few_readings
         cluster.save(too_few=[1], unreached=[(10, 40)], times=4)
         cluster.save(unreached=[(10, 40)], times=4)
         text = words(cluster)
-    assert re.search("The longest loss of a part was of 30 sensors at x .*?, for 4 min", text)
+    assert "4 min 0–7 A part was blind: 30 sensors at x" in text
     assert "Too few readings to judge: vibration" in text and "A part was still blind at the end" in text
 
 
@@ -289,7 +339,7 @@ def test_a_blind_stretch_is_a_gap_however_small_a_share_of_a_long_bridge(tmp_pat
         cluster.save(unreached=ranges(sorted(along[::60].tolist())), times=5)
         assert "Availability 100%" in words(cluster)
         cluster.save(unreached=ranges(sorted(along[3000:3120].tolist())), times=5)
-        assert re.search("a part was of 120 sensors.*Availability 50.00%", words(cluster))
+        assert re.search("Availability 50.00%.*A part was blind: 120 sensors", words(cluster))
 
 
 @pytest.mark.parametrize("first", [1000, 1025, 1050, 1075])
@@ -297,7 +347,7 @@ def test_a_blind_stretch_is_found_wherever_it_lies(tmp_path, first):
     with served(small_site(tmp_path, sensors=3000), tmp_path) as cluster:
         cluster.save(unreached=[(first, first + 50)], times=5)
         cluster.save(unreached=[(first, first + 51), (2000, 2001)], times=5)
-        assert re.search("a part was of 51 sensors.*Availability 50.00%", words(cluster))
+        assert re.search("Availability 50.00%.*A part was blind: 51 sensors", words(cluster))
 
 
 def renamed(rows):
@@ -342,20 +392,17 @@ def test_a_station_that_no_gateway_reaches_is_no_outage_while_rounds_come(
         assert ("had not resumed" in words(cluster)) == stopped
 
 
-SLOW_CLOCK = known_issue("a slow clock cannot be told from a backlog")
-
-
 @pytest.mark.parametrize(
-    ("since_saved_s", "stopped"), cases([(10, False), (300, True), (None, True)], SLOW_CLOCK, (10, False))
+    ("since_saved_s", "lag_s", "stopped"),
+    [(10, 1040, False), (300, 750, True), (None, 0, True), pytest.param(10, 0, True, id="a backlog")],
 )
-def test_a_logger_s_slow_clock_is_no_outage_while_rounds_come(cluster, since_saved_s, stopped):
+def test_a_logger_s_slow_clock_is_no_outage_while_rounds_come(cluster, since_saved_s, lag_s, stopped):
     cluster.save(times=6)
     now = f"{START + timedelta(minutes=20):%FT%TZ}"
     status = Status("a", "a", ["a", "b"], 5, True, True, since_saved_s=since_saved_s, pace_s=30, now=now)
-    with patch.object(oddspan.Results, "status", return_value=status):
+    with patch.object(oddspan.Results, "status", return_value=replace(status, records_lag_s=lag_s)):
         said = words(cluster)
-    with symptom():
-        assert ("had not resumed" in said) == stopped
+    assert ("had not resumed" in said, "a logger’s slow clock" in said) == (stopped, bool(lag_s))
 
 
 def test_an_earlier_versions_run_does_not_say_whether_a_channel_was_small_or_blind(tmp_path):
@@ -378,8 +425,8 @@ def test_exactly_even_outages_are_not_taken_for_the_interval(cluster, released):
     assert ("it is not known" in words(cluster)) == released
 
 
-def test_a_small_channel_with_limits_is_monitored_and_its_alarm_is_the_gravest(tmp_path):
-    channels = {"strain": {"k": 2, "threshold": 50}, "tilt": {"k": 9, "top": 1, "high": 100}}
+def test_a_small_channel_with_limits_is_monitored_and_its_alarm_can_be_the_gravest(tmp_path):
+    channels = {"strain": {"k": 2, "threshold": 150}, "tilt": {"k": 9, "top": 1, "high": 100}}
     site = write_site(tmp_path / "site", np.zeros((1, 12)), [(0, 12)], channels=channels)
     with served(site, tmp_path) as cluster:
 
@@ -420,9 +467,9 @@ def test_late_verdicts_of_the_period_are_listed_with_what_they_flagged(cluster):
     for tick in 3, 8, 1, 2:
         dashboard.save_late(cluster, tick, outliers=[5] * (tick < 3), unreached=[(0, 1)])
     text = words(cluster)
-    assert "4 late verdicts flagged 1 sensor" in text
     assert "08:30:30 2027-03-02 08:31:30 3 partial S5 in 2" in text and "1 partial None" in text
-    assert "1 late verdict flagged nothing" in words(cluster, "2027-03-02T08:33")
+    text = words(cluster, "2027-03-02T08:33")
+    assert "1 partial None" in text and "3 partial S5" not in text
 
 
 @pytest.mark.parametrize(("minute", "pieces"), [(5, 1), (100, 2)])
@@ -438,7 +485,11 @@ def test_a_limit_that_was_passed_too_briefly_for_an_alarm_is_told(cluster):
     for number, steps in enumerate([0, 5000, 5000, 0]):
         decision = decide_exactly(cluster.site, number, [steps] * cluster.site.sensors)
         cluster.save(structs.replace(decision, revision=1))
-    assert "There was no alarm in this period. 40 sensors read beyond a limit" in words(cluster)
+    text = words(cluster)
+    assert "There was no alarm in this period. There was 1 exceedance of a limit" in text
+    assert (
+        "08:30:30 2027-03-02 08:31:00 strain beyond high = 100 500 microstrain" in text and "35 more" in text
+    )
 
 
 def test_an_exported_alarm_s_latest_value_has_its_time(cluster):
@@ -467,7 +518,10 @@ def test_a_late_loggers_last_reading_says_whether_it_is_back(cluster, ticks, las
         cluster.save_late(read(cluster, tick, last if tick == 7 else 5000))
     cluster.save(read(cluster, 8, 0, unreached=[(4, 5)]))
     text = words(cluster)
-    assert ("1 sensor of strain beyond a limit" in text, "had been beyond" in text) == (bool(last), not last)
+    assert ("1 sensor of strain beyond a limit" in text, "that passed a limit" in text) == (
+        bool(last),
+        not last,
+    )
     assert f"Last an outlier on 2027-03-02 08:33:{30 if last else 0:02}" in text
 
 
@@ -477,7 +531,7 @@ def test_a_gauge_that_died_beyond_a_limit_is_not_called_back(cluster):
         cluster.save(read(cluster, number, steps))
     text = words(cluster, "2027-03-02T08:33", "2027-03-02T08:34:30")
     assert "all back" not in text and "S4 gave no reading in this period, and may still be beyond" in text
-    assert "The gravest is 1 sensor of strain that had been beyond a limit" in text
+    assert "The gravest is 1 sensor of strain that passed a limit" in text and "had been" not in text
     assert "all back, and it can be reset" in words(cluster, "2027-03-02T08:33")
 
 

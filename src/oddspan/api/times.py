@@ -30,6 +30,12 @@ def unix_ms(moment: datetime) -> int:
     return round(moment.replace(tzinfo=moment.tzinfo or UTC).timestamp() * 1000)
 
 
+def iso(time_ms: int) -> str:
+    """With milliseconds only where they are needed."""
+    moment = _UNIX + timedelta(milliseconds=time_ms)
+    return moment.isoformat(timespec="milliseconds" if time_ms % 1000 else "seconds") + "Z"
+
+
 def readings_ms(site: Site, number: int) -> int | None:
     time = site.time_of(number)
     return None if time is None else round(time.timestamp() * 1000)

@@ -44,6 +44,8 @@ class TableName(StrEnum):
     events = "events"
     alarms = "alarms"
     revisions = "revisions"
+    exceedances = "exceedances"
+    members = "members"
 
 
 class Format(StrEnum):
@@ -110,7 +112,7 @@ def export(
     site: SiteFolder = None,
     token: Token = None,
 ) -> None:
-    """Write saved rounds, values or alarm events as CSV, JSON Lines or Parquet."""
+    """Write saved rounds, values, alarm events or exceedances as CSV, JSON Lines or Parquet."""
     import msgspec
     from rich.console import Console
     from rich.progress import track
@@ -146,6 +148,8 @@ def export(
                 start, end, range(first, sys.maxsize if last is None else last + 1)
             )
             return tables.value_rows(values, results.meanings())
+        if name in tables.OF_EXCEEDANCES and not first and last is None:
+            return tables.exceedance_rows(results.exceedances(start, end), name)
         if name not in ("events", "alarms"):
             return results.rows(name, wanted)
         # An action in a standstill, or a late verdict's alarm, is far from its round: both go by their times.
@@ -169,7 +173,7 @@ def export(
 
     tables.write_whole(file, write)
     print(printable(f"Wrote {out}"), file=sys.stderr)
-    if not late and name != "values" and next(results.late(start, end), None):
+    if not late and name not in ("values", *tables.OF_EXCEEDANCES) and next(results.late(start, end), None):
         print("The log also holds late verdicts, which --late writes.", file=sys.stderr)
 
 
@@ -181,7 +185,7 @@ def report(
     site: SiteFolder = None,
     token: Token = None,
 ) -> None:
-    """Write one page for the owner: availability, coverage, alarms and trends, revisions, batteries."""
+    """Write one page for the owner: alarms and trends, exceedances, availability, coverage, revisions."""
     from oddspan.cli.target import target
     from oddspan.exports.tables import write_whole
     from oddspan.report import page

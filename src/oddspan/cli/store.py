@@ -34,12 +34,14 @@ def backup(
 ) -> None:
     """Copy a station's store, also while it runs, and check the copy."""
     from oddspan.alarms import snapshot
+    from oddspan.exceedances import register
     from oddspan.log import tools
 
     signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))  # It then deletes its half copy.
     with _progress("Copying and checking") as progress:
         saved = tools.backup(folder, target, progress)
         snapshot.copy(folder, target)
+        register.copy(folder, target)
     print(f"{target} holds a checked copy: {_contents(saved)}")
 
 

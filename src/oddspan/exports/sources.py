@@ -10,7 +10,7 @@ from typing import Final, Protocol
 import msgspec
 
 from oddspan.api.models import ChannelValues, Histograms, Round, RoundValues, Verdict
-from oddspan.api.periods import stretches_in
+from oddspan.api.periods import NEVER_MS, stretches_in
 from oddspan.api.times import unix_ms
 from oddspan.errors import UserError
 from oddspan.exports.tables import write_lines
@@ -18,7 +18,7 @@ from oddspan.runtime.files import written_whole
 
 RUN_FILES: Final = {what: f"{what}.jsonl" for what in ("rounds", "values", "events", "alarms", "revisions")}
 RUN_FILES.update(site="site.json", layouts="layouts.jsonl", histograms="histograms.jsonl")
-RUN_FILES.update(histories="histories.jsonl", snapshots="snapshots.jsonl")
+RUN_FILES.update(histories="histories.jsonl", snapshots="snapshots.jsonl", exceedances="exceedances.jsonl")
 _AS_BEFORE: Final = b"null"
 """In place of a layout that its revision has not changed."""
 
@@ -55,6 +55,9 @@ class ResultSource(Protocol):
 
     def alarms(self) -> Iterator[bytes]:
         """Those that are listed after the last round."""
+
+    def exceedances(self, since_ms: int = -NEVER_MS, until_ms: int = NEVER_MS) -> list[bytes] | None:
+        """The last to begin first. It may leave out those of other times. None from an earlier release."""
 
     def revisions(self) -> Iterator[bytes]: ...
 
@@ -117,6 +120,10 @@ class RunSource:
 
     def alarms(self) -> Iterator[bytes]:
         return self._lines("alarms")
+
+    def exceedances(self, since_ms: int = -NEVER_MS, until_ms: int = NEVER_MS) -> list[bytes] | None:
+        is_kept = (self._folder / RUN_FILES["exceedances"]).exists()
+        return [*self._lines("exceedances")][::-1] if is_kept else None
 
     def revisions(self) -> Iterator[bytes]:
         return self._lines("revisions")
@@ -194,6 +201,7 @@ def write_run(source: ResultSource, folder: Path) -> None:
         ),
         "events": source.events(),
         "alarms": source.alarms(),
+        "exceedances": reversed(source.exceedances() or []),
         "revisions": iter(revisions),
         "layouts": (
             each if each and not at else _AS_BEFORE for _, run in alike for at, each in enumerate(run)

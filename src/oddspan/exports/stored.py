@@ -3,7 +3,7 @@
 import sqlite3
 import sys
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import closing, contextmanager, suppress
 from datetime import datetime
 from functools import cached_property
 from pathlib import Path
@@ -19,12 +19,14 @@ from oddspan.api.downloads import Downloads
 from oddspan.api.fetches import FetchViews
 from oddspan.api.long import whole
 from oddspan.api.models import Intervals, Overview
-from oddspan.api.periods import Periods
+from oddspan.api.periods import NEVER_MS, Periods
 from oddspan.api.readings import SavedReadings
 from oddspan.api.revisions import RevisionViews
 from oddspan.api.times import Times
 from oddspan.api.trends import with_histograms
 from oddspan.errors import UserError
+from oddspan.exceedances import register
+from oddspan.exceedances.from_log import LogExceedances
 from oddspan.log.database import StoreError
 from oddspan.log.decision import time_of
 from oddspan.log.fetches import HISTORY, SNAPSHOT, histories_of
@@ -147,6 +149,20 @@ class StoreSource:
         with self._index() as index:
             review, listed = Review(self._reader, self.history), index.listed(None, 0, sys.maxsize)
             yield from map(msgspec.json.encode, review.alarms(self._views, index, listed)())
+
+    def exceedances(self, since_ms: int = -NEVER_MS, until_ms: int = NEVER_MS) -> list[bytes]:
+        """The station's register spares it the part of the log that is filed there."""
+        log = LogExceedances(self._reader, self.history, self._times, self._views)
+
+        def found(path: Path | None) -> list[bytes]:
+            with self._reading(), closing(register.Register.in_memory(path)) as filed:
+                while not log.advance(filed, self._tip.rounds, self._tip.notes):
+                    pass
+                return [msgspec.json.encode(log.shown(each)) for each in filed.found(since_ms, until_ms)]
+
+        with suppress(*register.FAULTS):
+            return found(self._reader.path.with_name(register.FILE))
+        return found(None)
 
     def revisions(self) -> Iterator[bytes]:
         show = RevisionViews(self._views, self._reader.rounds).revision

@@ -8,6 +8,7 @@ from itertools import chain, filterfalse, islice
 from pathlib import Path
 from typing import TYPE_CHECKING, Final, Literal
 
+from oddspan.api.exceedances import Exceedance
 from oddspan.api.models import Alarm, Change, Event, Revision, Round, RoundValues, Verdict
 from oddspan.detect.limits import LIMIT_NAMES
 from oddspan.errors import UserError
@@ -16,7 +17,9 @@ from oddspan.runtime.files import written_whole
 if TYPE_CHECKING:
     import polars as pl
 
-Table = Literal["flags", "rounds", "missing", "values", "events", "alarms", "revisions"]
+Table = Literal[
+    "flags", "rounds", "missing", "values", "events", "alarms", "revisions", "exceedances", "members"
+]
 Row = tuple[str | int | float | None, ...]
 
 _ROUND: Final[dict[str, type]] = {"round": int, "time": str, "status": str}
@@ -25,6 +28,7 @@ _SUBJECT.update(channel=str, value=float, distance=float, unit=str, threshold=fl
 _LATEST: Final[dict[str, type]] = {"latest_value": float, "uncertain": bool, "latest_unit": str}
 _BEYOND: Final[dict[str, type]] = {"limits": str, "furthest": str}
 _MEANING: Final[dict[str, type]] = {"values_are": str}
+_EXCEEDANCE: Final[dict[str, type]] = {"round": int, "time": str, "channel": str, "limit": str}
 COLUMNS: Final[dict[Table, dict[str, type]]] = {
     "flags": _ROUND
     | {"channel": str, "query": str, "rank": int, "sensor": str}
@@ -53,7 +57,15 @@ COLUMNS: Final[dict[Table, dict[str, type]]] = {
     | {"operator": str, "ended_alarms": str}
     | dict.fromkeys(LIMIT_NAMES, float)
     | _MEANING,
+    "exceedances": _EXCEEDANCE
+    | {"last_time": str, "limit_value": float, "peak": float, "unit": str, "peak_sensor": str}
+    | {"peak_time": str, "sensors": int, "members": str}
+    | _MEANING,
+    "members": _EXCEEDANCE | {"sensor": str},
 }
+OF_EXCEEDANCES: Final = "exceedances", "members"
+_NAMED_MEMBERS: Final = 100
+"""In one cell, as a spreadsheet's holds only so much. The table `members` has them all."""
 _MONTH: Final = (
     "jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(t|tember)?|oct(ober)?"
     "|(nov|dec)(ember)?"
@@ -159,6 +171,17 @@ def revision_rows(revisions: Iterable[Revision]) -> Iterator[Row]:
             )
 
 
+def exceedance_rows(exceedances: Iterable[Exceedance], table: Table) -> Iterator[Row]:
+    for each in exceedances:
+        head, settings, peak = (each.round, each.time, each.channel, each.limit), each.settings, each.peak
+        if table == "members":
+            yield from ((*head, sensor) for sensor in each.members)
+            continue
+        value, sensor, time = (peak.value, peak.sensor, peak.time) if peak else (None, None, None)
+        extent = each.last_time, settings.limits.get(each.limit), value, settings.unit, sensor, time
+        yield *head, *extent, each.sensors, "; ".join(each.members[:_NAMED_MEMBERS]), settings.values_are
+
+
 def _meaning(of: Alarm | Change) -> str | None:
     return of.settings.values_are if of.settings else None
 
@@ -186,7 +209,7 @@ def frame(columns: dict[str, type], table: list[Row]) -> "pl.DataFrame":
     import polars as pl
 
     text = pl.DataFrame(table, schema=columns, orient="row")
-    return text.with_columns(pl.col("^(latest_)?time$").str.to_datetime("%+", time_zone="UTC"))
+    return text.with_columns(pl.col("^(.+_)?time$").str.to_datetime("%+", time_zone="UTC"))
 
 
 def write_whole(path: Path, write: Callable[[Path], object]) -> None:

@@ -5,16 +5,16 @@ from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from functools import cached_property
+from itertools import pairwise
 from math import inf
 from typing import Final, NamedTuple
 
 from oddspan.api.intervals import seconds
 from oddspan.api.models import Alarm, Event, Period, Place, Round, Works
-from oddspan.report.listings import Listing, Listings, Overshoot
+from oddspan.exceedances.rule import WIDE
+from oddspan.report.listings import Listing, Listings, Overshoot, thresholds_beyond
 from oddspan.report.losses import ReportRoster
 
-_GRAVER_KINDS: Final = {"limit": 2, "outlier": 1}
-"""An engineer has set a limit as a danger, while an outlier is only unusual."""
 _NAMED: Final = 20
 ACTING_ROUNDS: Final = 2
 """An action bears one of the last so many rounds before the next that is saved."""
@@ -37,8 +37,8 @@ class Case:
     listing: Listing | None = None
     """Of an outlier's active alarm, the period's last."""
     still_listed: bool = False
-    overshoot: float = 0
-    """Of a limit's active alarm, by how many thresholds it is passed at the period's end."""
+    furthest: tuple[str, Overshoot] | None = None
+    """Of a limit's active alarm, the sensor that is furthest beyond at the period's end."""
     unread: Sequence[str] = ()
     """Of a limit's active alarm, the sensors that raised it and gave no reading in the period."""
     limits_revised: bool = False
@@ -61,19 +61,23 @@ class Case:
 
     @property
     def about_readings(self) -> bool:
-        return self.worst.kind in _GRAVER_KINDS
+        return self.worst.kind in ("outlier", "limit")
 
     @property
-    def slight(self) -> bool:
-        """A limit that is passed by less than makes an outlier, or no longer, ranks with the outliers."""
-        return self.worst.kind == "limit" and not (self.cleared or self.unread) and self.overshoot < 1
+    def excess(self) -> tuple[bool, float]:
+        """Whether it is beyond a wider limit, and by how many thresholds it last lay out.
 
-    @property
-    def thresholds(self) -> float:
-        """How far out an outlier last lay, in multiples of d. Without a listing, its severity tells."""
-        if self.slight:
-            return self.overshoot
-        return self.listing.thresholds if self.listing else 2.0 ** (self.shown.severity - 1)
+        Its last rise tells, if the period's verdicts do not.
+        """
+        rise = self.shown
+        if self.listing:
+            return False, self.listing.thresholds
+        if not (rise.beyond and rise.beyond.furthest and rise.settings):
+            return False, 2.0 ** (rise.severity - 1)
+        wide = any(limit in WIDE for limit in rise.beyond.sensors)
+        then = wide, thresholds_beyond(rise.beyond.furthest.value, rise.settings)
+        now = self.furthest[1].gravity if self.furthest else (False, 0)
+        return max(now, then) if self.cleared or self.unread else now
 
     @cached_property
     def rises(self) -> list[Event]:
@@ -144,6 +148,12 @@ class Case:
         """One request that named several of its alarms shows once."""
         return list({each.action: each for each in self.events if each.action}.values())
 
+    @cached_property
+    def story(self) -> list[Event]:
+        """Its actions, and each rise that came next after one, and so needed a new acknowledgement."""
+        told = sorted([*self.actions, *self.rises], key=lambda each: each.number)
+        return [each for before, each in pairwise(told) if each.action or before.action]
+
 
 def cases(events: Iterable[Event], rounds: range, selected: Sequence[int], start_s: float) -> list[Case]:
     """`events` must have the period's alarms from their first rise to the period's end.
@@ -187,12 +197,22 @@ def at_the_end(
             case.still_listed = reading.sensor in listings.lasting
         elif case.worst.kind == "limit":
             # Only the alarm knows whether a second record came after those that bear later times.
-            for place in roster.within(alarm.beyond_now.sensors.ranges) if alarm and alarm.beyond_now else ():
-                beyond.setdefault(place.name, Overshoot(case.latest.channel or "", inf))
+            beyond = _beyond_now(alarm, roster) | beyond if alarm else beyond
             _take_beyond(case, active, beyond, listings, roster)
         else:
             case.wanting = _wanting(case.since, alarm, last_heard, roster)
     return sorted(found, key=_gravity)
+
+
+def _beyond_now(alarm: Alarm, roster: ReportRoster) -> dict[str, Overshoot]:
+    now, settings = alarm.beyond_now, alarm.value_settings or alarm.settings
+    if not (now and now.limits and settings):
+        return {}
+    over = Overshoot(min(now.limits, key=len), None, settings)
+    found = {place.name: over for place in roster.within(now.sensors.ranges)}
+    if now.furthest:
+        found[now.furthest.sensor] = over._replace(limit=max(now.limits, key=len), value=now.furthest.value)
+    return found
 
 
 def _take_beyond(
@@ -209,11 +229,12 @@ def _take_beyond(
     names = [
         name
         for name, over in beyond.items()
-        if name in own or (over.channel == channel and name not in theirs)
+        if name in own or (over.settings.name == channel and name not in theirs)
     ]
-    names.sort(key=lambda name: -beyond[name].thresholds)
-    case.overshoot = max([beyond.pop(name).thresholds for name in names], default=0)
-    case.unread = sorted(name for name in own if not listings.was_read(name))
+    names.sort(key=lambda name: beyond[name].gravity, reverse=True)
+    taken = {name: beyond.pop(name) for name in names}
+    case.furthest = next(iter(taken.items()), None)
+    case.unread = sorted(name for name in own if not (listings.was_read(name) or name in taken))
     then = case.rises[-1].settings
     case.limits_revised = bool(then and roster.limits.get(then.name, then.limits) != then.limits)
     case.still_listed, shown = bool(names), names[:_NAMED]
@@ -238,10 +259,15 @@ def _gravity(case: Case) -> tuple[float | str, ...]:
 
     Among equals the order is the dashboard's: new, standing, shelved, and then the newest first.
     """
-    kind = _GRAVER_KINDS.get(case.worst.kind, 0) - case.slight
-    doubt = bool(case.cleared), case.disproved, not kind, bool(case.awaits_reset), case.uncertain
+    doubt = (
+        bool(case.cleared),
+        case.disproved,
+        not case.about_readings,
+        bool(case.awaits_reset),
+        case.uncertain,
+    )
     heed = case.shelved, case.acknowledged
-    return *doubt, -kind, -case.thresholds, *heed, -case.since.round, case.since.alarm
+    return *doubt, *(-each for each in case.excess), *heed, -case.since.round, case.since.alarm
 
 
 def _wanting(

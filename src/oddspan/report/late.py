@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 
 from oddspan.api.intervals import seconds
 from oddspan.api.models import Round
+from oddspan.log.decision import PEAKS
 from oddspan.report.listings import beyond_limits
 
 
@@ -22,11 +23,12 @@ class LateRun:
 
 
 def late_runs(verdicts: Iterable[Round]) -> list[LateRun]:
+    """Those that bring only a fast logger's peaks are left to the exceedances."""
     runs: list[LateRun] = []
     newest: dict[int, LateRun] = {}
-    for each in sorted(verdicts, key=lambda each: each.tick):
+    for each in sorted((each for each in verdicts if each.reason != PEAKS), key=lambda each: each.tick):
         time_s, run = seconds(each.time), newest.get(each.clock)
-        if run is None or each.tick != run.last_tick + 1:
+        if run is None or each.tick > run.last_tick + 1:
             run = newest[each.clock] = LateRun(time_s, time_s, each.tick)
             runs.append(run)
         run.last_s, run.last_tick = time_s, each.tick

@@ -3,11 +3,11 @@
 from collections.abc import Iterable, Iterator
 from dataclasses import replace
 from heapq import merge
-from math import inf
 from typing import NamedTuple
 
 from oddspan.api.intervals import seconds
-from oddspan.api.models import Breach, ChannelInfo, Revision, Round
+from oddspan.api.models import ChannelInfo, LimitName, Revision, Round
+from oddspan.exceedances.rule import WIDE
 
 
 class Listing(NamedTuple):
@@ -24,21 +24,32 @@ class Listing(NamedTuple):
 
 
 class Overshoot(NamedTuple):
-    channel: str
-    thresholds: float
-    """Of the furthest reading beyond the limit. Infinite without a d, and for the wider limits."""
+    """A sensor's reading beyond a limit. Only the furthest eight of a verdict have a `value`."""
+
+    limit: LimitName
+    value: float | None
+    settings: ChannelInfo
+
+    @property
+    def gravity(self) -> tuple[bool, float]:
+        return self.limit in WIDE, 0 if self.value is None else thresholds_beyond(self.value, self.settings)
+
+
+def thresholds_beyond(value: float, settings: ChannelInfo) -> float:
+    """How far it lies outside the limits, in multiples of d or, without a d, in tenths of their range.
+
+    A channel that has limits on one side only has the range from there to zero.
+    """
+    low = max((each for name, each in settings.limits.items() if name.startswith("low")), default=None)
+    high = min((each for name, each in settings.limits.items() if name.startswith("high")), default=None)
+    outside = max(0, 0 if low is None else low - value, 0 if high is None else value - high)
+    return outside / (settings.threshold or abs((high or 0) - (low or 0)) / 10 or settings.resolution)
 
 
 def beyond_limits(verdict: Round) -> dict[str, str]:
     """Each such sensor's channel."""
     channels = verdict.channels.items()
     return {sensor: name for name, channel in channels for each in channel.beyond for sensor in each.sensors}
-
-
-def _thresholds(breach: Breach, settings: ChannelInfo) -> float:
-    if breach.limit in ("low", "high") and settings.threshold and breach.furthest:
-        return abs(breach.furthest[0].value - settings.limits[breach.limit]) / settings.threshold
-    return inf
 
 
 def _order(verdict: Round) -> tuple[float, int]:
@@ -56,8 +67,6 @@ class Listings:
         """The sensors that no verdict since their latest listing has shown to be ordinary."""
         self.beyond: dict[str, Overshoot] = {}
         """Those that none has shown to be back within their limits."""
-        self.first_beyond: dict[str, str] = {}
-        """When each sensor first passed a limit, the earliest first."""
         self._unread: set[str] | None = None
         """Those that every exact verdict lacked, once there has been one."""
 
@@ -99,8 +108,8 @@ class Listings:
             settings = self._settings[verdict.revision, name]
             # The wider limit comes last, and so stays.
             for breach in sorted(channel.beyond, key=lambda each: len(each.limit)):
-                self.beyond |= dict.fromkeys(breach.sensors, Overshoot(name, _thresholds(breach, settings)))
-        for sensor in beyond_limits(verdict):
-            self.first_beyond.setdefault(sensor, verdict.time)
+                self.beyond |= dict.fromkeys(breach.sensors, Overshoot(breach.limit, None, settings))
+                for each in breach.furthest:
+                    self.beyond[each.sensor] = self.beyond[each.sensor]._replace(value=each.value)
         self.latest |= listed
         self.lasting.update(listed)

@@ -31,10 +31,13 @@ _UNKNOWN: Final = None
 """The channel of a sensor that the layout lacks, as that is a sample, or as an earlier version kept none."""
 
 
-class SensorGroup(NamedTuple):
-    """Some sensors. The places that are known come in `stretches`, which lie apart along the structure."""
+class BlindPart(NamedTuple):
+    """What some rounds lacked. The places that are known come in `stretches`, which lie apart."""
 
-    sensors: int
+    throughout: int
+    """The sensors that were in it in every round. The places are theirs or, if there are none, of all."""
+    most: int
+    """In any one round."""
     stretches: list[list[Place]]
 
 
@@ -133,8 +136,6 @@ class Losses:
         """By channel, of each revision that has had a round."""
         self.missed = Counter[str]()
         """By sensor, the exact rounds that did not cover it."""
-        self.missing_since_s: dict[str, float] = {}
-        """The sensors that the last exact round lacked, and since when no exact round has held them."""
         self.last_heard: Round | None = None
         """The last round that was not refused."""
         self._exact = 0
@@ -144,8 +145,8 @@ class Losses:
         """The slow sensors whose last readings came with enough others."""
         self._due = Counter[str]()
         self._revision = self._credited = 0
-        self._blind: dict[int, int] = {}
-        """The rounds that lack a part, each with its revision."""
+        self._blind: dict[int, tuple[int, int]] = {}
+        """The rounds that lack a part, each with its revision and the part's size."""
         self._in_part: dict[str, tuple[int, Place | None]] = {}
         """The sensors of the part that is blind now, each with the round since which it has been in it."""
         self._parts: dict[range, dict[str, Place | None]] = defaultdict(dict)
@@ -156,7 +157,7 @@ class Losses:
         if earlier.status in ("complete", "partial"):
             self._overdue(earlier, None, self.roster(revision))
 
-    def take(self, round: Round, following: Round | None, time_s: float) -> RoundLoss:
+    def take(self, round: Round, following: Round | None) -> RoundLoss:
         if round.revision != self._revision:
             self._credit()
             self._revision = round.revision
@@ -166,11 +167,10 @@ class Losses:
         if round.status not in ("complete", "partial"):
             return RoundLoss(0, 0, frozenset())
         missing, loss = self._overdue(round, following, roster)
-        self.missing_since_s = {name: self.missing_since_s.get(name, time_s) for name in missing}
         self.missed.update(missing)
         self._exact += 1
         if part := roster.blind_part(missing) if missing else frozenset():
-            self._blind[round.round] = round.revision
+            self._blind[round.round] = round.revision, len(part)
         self._leave_part(self._in_part.keys() - part, round.round)
         self._in_part |= {
             name: (round.round, roster.places.get(name)) for name in part - self._in_part.keys()
@@ -215,17 +215,19 @@ class Losses:
     def lacks_a_part(self, round: int) -> bool:
         return round in self._blind
 
-    def part(self, rounds: range) -> SensorGroup:
-        """What these rounds lacked, each of which lacks a part."""
-        lost: dict[str, Place | None] = {}
+    def part(self, rounds: range) -> BlindPart:
+        """Each of these rounds lacks one."""
+        lost, always = dict[str, Place | None](), dict[str, Place | None]()
         for lasted, sensors in self._parts.items():
-            if lasted.start < rounds.stop and rounds.start < lasted.stop:
+            if lasted.start <= rounds[-1] and rounds[0] < lasted.stop:
                 lost |= sensors
-        known = {name: place for name, place in lost.items() if place}
-        stretches = self.roster(self._blind[rounds.start]).stretches(known)
+                always |= sensors if rounds[0] in lasted and rounds[-1] in lasted else {}
+        known = {name: place for name, place in (always or lost).items() if place}
+        stretches = self.roster(self._blind[rounds[0]][0]).stretches(known)
         if len(stretches) > _MOST_STRETCHES or sum(map(len, stretches)) < len(known):
             stretches = [[*known]]
-        return SensorGroup(len(lost), [[known[name] for name in each] for each in stretches])
+        most = max(self._blind[round][1] for round in rounds if round in self._blind)
+        return BlindPart(len(always), most, [[known[name] for name in each] for each in stretches])
 
     def _leave_part(self, names: set[str], round: int) -> None:
         for name in names:

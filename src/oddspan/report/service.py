@@ -91,6 +91,7 @@ class Availability:
     statuses: Counter[str]
     gaps: list[ServiceGap]
     thinnest: _Tally | None
+    last_exact: _Tally | None
     _edges_s: NDArray[np.float64]
     _totals_s: NDArray[np.float64]
     """The time that was available, and that was covered, up to each edge."""
@@ -141,6 +142,7 @@ class Availability:
             Counter(each.status for each in tallies),
             sorted(gaps, key=lambda gap: gap.start_s),
             max((each for each in tallies if each.exact), key=lambda each: each.missing, default=None),
+            next((each for each in reversed(tallies) if each.exact), None),
             np.concatenate([[start_s], np.column_stack([starts_s, ends_s]).ravel(), [end_s]]),
             totals_s.repeat(2, axis=0).T,
         )
@@ -182,11 +184,11 @@ class Availability:
 
 
 def _tally(round: Round, following: Round | None, losses: Losses) -> _Tally:
-    missing, share, resting = losses.take(round, following, time_s := seconds(round.time))
+    missing, share, resting = losses.take(round, following)
     too_few = tuple(
         name for name, verdict in round.channels.items() if verdict.too_few and name not in resting
     )
-    head = round.round, time_s, round.status, round.reason
+    head = round.round, seconds(round.time), round.status, round.reason
     return _Tally(*head, round.covered, missing, share, round.revision, too_few)
 
 
@@ -233,9 +235,10 @@ def _site_time_s(status: Status, end_s: float, usual_s: float) -> float:
     missed = (status.since_saved_s or 0) / status.pace_s - 1 if status.pace_s else 0
     # Only the leader needs the gateways. Another's reason counts if no round comes.
     overdue = not status.now and (status.since_saved_s is None or missed > STANDSTILL)
-    stopped = not status.saving or (status.reason is not None and (status.leader == status.name or overdue))
+    has_reason = status.reason is not None and not status.indexing
+    stopped = not status.saving or (has_reason and (status.leader == status.name or overdue))
     if status.now:
-        return max(seconds(status.now), end_s + stopped * usual_s)
+        return max(seconds(status.now) - status.records_lag_s, end_s + stopped * usual_s)
     return end_s + stopped * max(1, status.pending, missed) * usual_s
 
 

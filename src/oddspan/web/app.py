@@ -21,6 +21,7 @@ from oddspan.log.database import StoreError
 from oddspan.runtime.tasks import background
 from oddspan.web import (
     routes_alarms,
+    routes_exceedances,
     routes_fetches,
     routes_mesh,
     routes_revisions,
@@ -73,6 +74,7 @@ def create_app(backend: Backend, options: WebOptions, alerting: Alerting) -> Fas
     parts = (
         routes_rounds,
         routes_alarms,
+        routes_exceedances,
         routes_trends,
         routes_fetches,
         routes_revisions,

@@ -33,6 +33,7 @@ from oddspan.log.decision import Ranges
 from oddspan.runtime.process import together
 from oddspan.site.history import History, SiteRevision
 from oddspan.telemetry.health import HostHealth
+from oddspan.web.exceedances import StationExceedances
 from oddspan.web.previews import Previews
 from oddspan.web.rendered import RenderedRounds
 from oddspan.web.sensor_values import SensorValues
@@ -82,6 +83,7 @@ class WebService:
         self.downloads = Downloads(backend.notes)
         self.trends = Trends(backend, self.views, self.downloads, self.readings)
         self.sensor_values = SensorValues(backend, self.watch, self.views, self.readings, options.folder)
+        self.exceedances = StationExceedances(backend, self.watch, times, self.views, options.folder)
         self.uncompared = UncomparedSensors(backend, self.watch)
         self.users = Users(backend, self.watch)
         self.charts = ChartCache()
@@ -99,6 +101,7 @@ class WebService:
         await together(
             self._sample_shares(),
             self._file_values(),
+            self.exceedances.run(lambda: self.alerting.indexer.has_caught_up),
             self._learn_periods(),
             self.users.tell_others(),
             self.uncompared.run(),

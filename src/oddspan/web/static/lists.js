@@ -4,6 +4,7 @@ import { absentList } from "./absent.js";
 import { amend, sensorLink } from "./address.js";
 import { alarmList, unsavedNews } from "./alarms.js";
 import { byId, fill, h, note, pages, row, section, symbol, table } from "./dom.js";
+import { exceedanceList } from "./exceedances.js";
 import { along, count, measure, nearest, plural, reading } from "./format.js";
 import { lateList, verdictSection } from "./late.js";
 import { logList, showLogFilter } from "./log.js";
@@ -159,6 +160,12 @@ const TABS = [
   },
   { title: "Watched", size: ({ watched }) => watched?.length, content: watchedList, ofNow: true },
   { title: "Log", size: () => null, content: logList },
+  {
+    title: "Exceedances",
+    size: () => null,
+    content: exceedanceList,
+    when: ({ site, chosen }) => chosen.tab === "exceedances" || site.channels.some(({ limits }) => Object.keys(limits).length > 0),
+  },
   { title: "Revisions", size: () => null, content: revisionList },
   {
     title: "Works",
@@ -199,7 +206,7 @@ export function showLists(context) {
     );
   };
   fill(byId("tabs"), tabs.map(button));
-  showLogFilter(context.chosen, chosen.content === logList);
+  showLogFilter(context.chosen, [logList, exceedanceList].includes(chosen.content));
   byId("list").setAttribute("aria-label", chosen.title);
   fill(byId("list"), chosen.content(context));
 }

@@ -229,6 +229,7 @@ function renderSite(site, chosen, stale) {
         ? want("the absences", `/api/absences?round=${round}`)
         : want("the absences", "/api/absences", saved),
     events: (path) => want("the log", path, version),
+    exceedances: (what, path) => want(what, path, version),
     late: (path) => want("the late verdicts", path, status.late),
     revisions: () => want("the revisions", "/api/revisions", version),
   });

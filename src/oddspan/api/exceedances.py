@@ -1,0 +1,35 @@
+"""The shape of an exceedance in answers and files."""
+
+from dataclasses import dataclass
+
+from oddspan.api.models import ChannelInfo, LimitName
+
+
+@dataclass(frozen=True)
+class Peak:
+    """The furthest reading of an exceedance."""
+
+    sensor: str
+    value: float
+    time: str
+
+
+@dataclass(frozen=True)
+class Exceedance:
+    """So many `sensors` of a channel passed its upper limits together, or its lower ones.
+
+    They read beyond them from `time` to `last_time`, and `limit` is the widest that they passed. `round` is
+    that of the first reading, or null if only a late verdict has it. `members` names them in the order of
+    their numbers. `peak` is null if no verdict had one of them among its furthest eight. `settings` are the
+    channel's at the peak, or else at the beginning.
+    """
+
+    time: str
+    round: int | None
+    last_time: str
+    channel: str
+    limit: LimitName
+    sensors: int
+    members: list[str]
+    peak: Peak | None
+    settings: ChannelInfo

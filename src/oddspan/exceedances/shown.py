@@ -1,0 +1,33 @@
+"""A burst as it is served."""
+
+from collections.abc import Callable
+
+import numpy as np
+
+from oddspan.api.exceedances import Exceedance, Peak
+from oddspan.api.models import ChannelInfo
+from oddspan.api.times import iso
+from oddspan.exceedances.rule import NO_ROUND, Burst
+
+
+def shown(
+    burst: Burst,
+    name: Callable[[int], str],
+    channels: Callable[[int], list[ChannelInfo]],
+    most_members: int | None = None,
+) -> Exceedance:
+    """`name` gives a sensor's, and `channels` a revision's."""
+    bits = np.frombuffer(burst.sensors.to_bytes(burst.sensors.bit_length() // 8 + 1, "little"), np.uint8)
+    members = np.flatnonzero(np.unpackbits(bits, bitorder="little"))
+    beginning, side, peak = burst.beginning, burst.side, min(burst.peaks.values(), default=None)
+    return Exceedance(
+        iso(beginning.time_ms),
+        None if beginning.round == NO_ROUND else beginning.round,
+        iso(burst.last_ms),
+        side.channel,
+        burst.limit,
+        len(members),
+        list(map(name, members[:most_members].tolist())),
+        Peak(name(peak.sensor), -side.sign * peak.inward, iso(peak.time_ms)) if peak else None,
+        next(each for each in channels((peak or beginning).revision) if each.name == side.channel),
+    )

@@ -1,0 +1,142 @@
+"""What a report says of a period, gathered once. Its opening and its tables are both written from this."""
+
+from dataclasses import dataclass
+from datetime import time
+from functools import cached_property
+from typing import Final
+
+from oddspan.api.exceedances import Exceedance
+from oddspan.api.intervals import RoundTime, intervals_s, seconds
+from oddspan.api.models import PLAYED_OUT, Event, Overview, Revision, Round
+from oddspan.api.periods import Rounds
+from oddspan.errors import UserError
+from oddspan.report.cases import ACTING_ROUNDS, Case, acted_s, at_the_end, cases
+from oddspan.report.listings import Listings
+from oddspan.report.losses import Losses
+from oddspan.report.service import Availability, Margins, RoundIntervals
+from oddspan.results import Results, When, moment
+
+_NO_ROUND: Final = "no saved round lies in that period"
+
+
+@dataclass
+class PeriodFacts:
+    site: Overview
+    selected: Rounds
+    judged: range
+    """From the period's first round to its last. One within an outage goes by the round before it."""
+    is_latest: bool
+    """No round is saved after it, so that what is known only of today holds for its end."""
+    since_s: float | None
+    until_s: float | None
+    """These two are as they were asked for."""
+    revisions: list[Revision]
+    service: Availability
+    losses: Losses
+    outage: str | None
+    """Why the station saves no rounds now."""
+    lag_s: float
+    """How slow the loggers' clocks are now."""
+    events: list[Event]
+    cases: list[Case]
+    """The gravest first."""
+    exceedances: list[Exceedance]
+    late: list[Round]
+    raised_later: int
+    """The alarms that its late verdicts raised after its end, and that are not closed."""
+
+    @property
+    def rounds(self) -> range:
+        return range(self.selected.start, self.selected.stop)
+
+    @property
+    def alarms(self) -> int:
+        """How many were active at some time."""
+        return sum(case.active_in(self.rounds) for case in self.cases)
+
+    @cached_property
+    def active(self) -> list[Case]:
+        return [case for case in self.cases if not case.cleared]
+
+    @property
+    def unheeded(self) -> int:
+        return sum(case.unheeded for case in self.active)
+
+    @property
+    def earlier_exceedances(self) -> int:
+        """How many began before the period."""
+        return sum(
+            self.since_s is not None and seconds(each.time) < self.since_s for each in self.exceedances
+        )
+
+
+def gather(results: Results, start: When | None, end: When | None) -> PeriodFacts:
+    # In this order and only once, as a live station saves rounds meanwhile.
+    status, whole = results.status(), results.select()
+    selected = results.select(last=whole.stop - 1, start=start, end=end)
+    rounds = range(selected.start, selected.stop)
+    if not (whole and rounds.stop):
+        raise UserError(_NO_ROUND if whole else "no round has been saved")
+    judged, is_latest = rounds or range(rounds.stop - 1, rounds.stop), rounds.stop == whole.stop
+    (last,) = results.rounds(judged[-1:])
+    site = results.overview()
+    since_s = moment(start, time.min).timestamp() if start else None
+    until_s = round(moment(end, time.max).timestamp()) if end else None
+    present = status if status and status.reason != PLAYED_OUT and is_latest else None
+    margins = Margins(
+        since_s if rounds.start > 0 else None,
+        until_s if present or not is_latest else None,
+        present,
+        RoundTime.of(last),
+    )
+    near = whole[max(0, judged.start - 1) : judged.stop + 1]
+    before, after = (
+        list(map(RoundTime.of, results.rounds(side))) if side else []
+        for side in (range(near.start, judged.start), range(judged.stop, near.stop))
+    )
+
+    revisions, late = results.revisions(judged), list(results.late(start, end))
+    losses, listings = Losses(revisions, results.layout), Listings(results.revisions())
+    slowest = max((pace for *_, pace in revisions[0].slow), default=0)
+    for each in results.fullest(range(max(rounds.start - slowest, 0), rounds.start)) if slowest else ():
+        losses.recall(each, revisions[0].revision)
+    verdicts = listings.passing(results.fullest(selected), late)
+    service = Availability.of(verdicts, losses, lambda own: _intervals(before, own, after, site), margins)
+    if service.end_s <= service.start_s:
+        raise UserError(_NO_ROUND)
+
+    earlier = results.events(range(rounds.stop), open_in=max(0, rounds.start - ACTING_ROUNDS))
+    events = [each for each in earlier if until_s is None or acted_s(each, rounds.stop) <= until_s]
+    found = cases(events, rounds, selected, service.start_s)
+    now = results.alarms() if found and is_latest else ()
+    later, late_times = results.alarms(range(rounds.stop, whole.stop)) if late else (), {x.time for x in late}
+    return PeriodFacts(
+        site=site,
+        selected=selected,
+        judged=judged,
+        is_latest=is_latest,
+        since_s=since_s,
+        until_s=until_s,
+        revisions=revisions,
+        service=service,
+        losses=losses,
+        outage=present.reason if present else None,
+        lag_s=present.records_lag_s if present else 0,
+        events=events,
+        cases=at_the_end(found, now, listings, losses.last_heard, losses.roster(last.revision)),
+        exceedances=results.exceedances(start, end),
+        late=late,
+        raised_later=sum(alarm.late and alarm.raised in late_times for alarm in later),
+    )
+
+
+def _intervals(
+    before: list[RoundTime], own: list[RoundTime], after: list[RoundTime], site: Overview
+) -> RoundIntervals:
+    """`before` and `after` have the round on that side of the period's own, if there is one."""
+    around_s, stated = intervals_s([*before, *own, *after], site, site.intervals)
+    lead = (before[-1].time_s, float(around_s[0])) if before else None
+    stated = (stated if before else [True, *stated])[: 1 + len(own)]
+    return RoundIntervals(
+        around_s[len(before) :][: len(own)], lead, after[0].time_s if after else None, stated
+    )
