@@ -200,13 +200,12 @@ def test_an_alarm_that_came_and_went_between_two_stretches_of_the_period_is_not_
     assert "The gravest is S10" in text and "S20" not in text and "S20" in words(cluster)
 
 
-def test_works_that_a_step_back_has_moved_are_in_no_period_after_their_end(cluster):
+def test_works_are_reported_with_their_own_dates_after_a_step_back(cluster):
     save_from(cluster, 600, 3)
     http.post(f"{cluster.urls[0]}/api/works", json={"sensors": ["S5"], "seconds": 120}).raise_for_status()
     save_from(cluster, 0, 20)
-    assert "Works 1" not in words(cluster, "2027-03-02T08:36", "2027-03-02T08:39")
     text = words(cluster, "2027-03-02T08:31", "2027-03-02T08:39")
-    assert "08:30:00 2027-03-02 08:32:00" in text and "first planned from 2027-03-02 18:31:30" in text
+    assert "18:31:30 2027-03-02 18:33:30" in text and "first planned" not in text
 
 
 def test_works_that_ran_out_before_a_step_back_are_in_no_later_period(cluster):
