@@ -778,8 +778,8 @@ def test_a_next_download_cannot_change_between_two_rare_units(tmp_path):
 
 @pytest.mark.parametrize("name", ["readings.csv", "readings.parquet"])
 @pytest.mark.parametrize("kind", ["raw", "zeroed", "compensated"])
-@pytest.mark.parametrize("zero", [0, 5])
-def test_an_export_s_baselines_are_not_subtracted_twice(tmp_path, name, kind, zero):
+@pytest.mark.parametrize(("zero", "heading"), [(0, "values_are"), (5, "values_are"), (5, "Values Are")])
+def test_an_export_s_baselines_are_not_subtracted_twice(tmp_path, name, kind, zero, heading):
     file(range(2))(tmp_path)
     (tmp_path / "readings.csv").unlink()
     listed = "".join(f"{each},strain,{5 + place},0,0,{zero * place}\n" for place, each in enumerate("ABC"))
@@ -790,7 +790,8 @@ def test_an_export_s_baselines_are_not_subtracted_twice(tmp_path, name, kind, ze
         for each in "ABC"
     ]
     write = tables.write_csv if name.endswith("csv") else tables.write_parquet
-    write(tmp_path / name, tables.COLUMNS["values"], rows)
+    retyped = {key.replace("values_are", heading): kind for key, kind in tables.COLUMNS["values"].items()}
+    write(tmp_path / name, retyped, rows)
     for play in load_site(tmp_path).check, lambda: Rig().place(load_site(tmp_path, lenient=True)):
         with (
             pytest.raises(UserError, match=f"of B are {kind} already")

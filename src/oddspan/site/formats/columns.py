@@ -21,6 +21,7 @@ _ROLES: Final = {
     "date": re.compile(r"date(\s*[(\[].*)?"),
     "half": re.compile(r"am[\W_]*pm"),
     "value": re.compile(r"value(\s*[(\[].*)?"),
+    "values_are": re.compile(r"values[\W_]*are"),
     "aside": re.compile(r"(comment|note|remark)s?|#|no\.?|index|row|scan|sample|rec(ord|nbr)?( no\.?)?"),
 }
 _TEMPERATURE: Final = re.compile(r"temp(erature)?s?([\W_].*)?")
