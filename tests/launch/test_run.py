@@ -15,6 +15,7 @@ from oddspan.site.history import History
 FILES = [
     "alarms.jsonl",
     "events.jsonl",
+    "exceedances.jsonl",
     "histograms.jsonl",
     "histories.jsonl",
     "layouts.jsonl",
