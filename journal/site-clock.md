@@ -37,7 +37,11 @@ A round that lacks records has waited for them, and proves nothing. One prompt r
 
 `test_works_excuse_just_the_readings_taken_in_them_whatever_delays_the_records` draws outages, uploads, silent loggers and slow clocks, and holds each first alarm against the true times.
 
+With real stations and a feed, two gauges were off during works that were planned ahead, and one stayed off. With the feed or all stations down throughout, 0.4.1 and this release both paged only that one, in the right round.
+With the loggers an hour slow, 0.4.1 paged both during the works, and this release again only that one, in the right round.
+
 **Two truths.** A logger that uploads at 13:00 what it dated up to 12:00 is either an hour slow or an hour behind with its uploads. Nothing in the records tells which, and the dates are believed.
+The same holds for records that each take five minutes to come. There the clock is taken to be slow, as that is the commoner cause, and works end five minutes early.
 
 **Costs.** When a slow clock is set right, its first round seems to be ahead by the old lag, and ends the works that have less left. If the time of a played site goes back, works under way
 stop excusing, and apply again when their dates come. Both page too much at worst.

@@ -33,7 +33,9 @@ def _one_record(history, record):
             elif record.setdefault(number, event) != event:
                 yield f"{who} gave {event}, which was {record[number]}"
     told = (change for each in history.events["delivery"] for change in each["body"]["changes"])
-    pages = {(each["alarm"], each["time"]) for each in told if each["change"] == "unsaved_raised"}
+    own_times = {(each["alarm"], each["time"]) for each in told if each["change"] == "unsaved_raised"}
+    # A shelf may end by the clock, and what rose under it then rises again. `webhook.py` judges that time.
+    own_times |= {(each["alarm"], each["time"]) for each in record.values() if each["change"] == "unshelved"}
     for number, event in record.items():
         round = history.rounds.get(event["round"])
         cause = record.get(number - 1, {})
@@ -42,7 +44,7 @@ def _one_record(history, record):
                 yield f"event {number} follows a reset, and is {event}"
         elif round and not event["comment"] and event["time"] != round["time"]:
             is_later = datetime.fromisoformat(event["time"]) > datetime.fromisoformat(round["time"])
-            if not (is_later and (event["alarm"], event["time"]) in pages):
+            if not (is_later and (event["alarm"], event["time"]) in own_times):
                 yield f"event {number} has the time {event['time']}, and its round {round['time']}"
 
 
