@@ -1,10 +1,11 @@
 """Throws seeded faults at a real feed, its broker and its stations, while a logger records once a second.
 
-python -m benchmarks.feed_faults [--seed 0] [--seconds 90]
+python -m benchmarks.feed_faults [--seed 0] [--seconds 90] [--limit]
 
 Half of the sensors write a file, in pieces and with rotations, and the others publish by MQTT. Every record
 must be in the log, in exact verdicts, and no verdict may repeat another's readings and add none. The promise
 check's clients use the stations meanwhile, and only the overloaded sensor may have an outlier alarm.
+With `--limit` its overloads also pass `high`, so that their rounds wait for no other logger.
 """
 
 import argparse
@@ -93,8 +94,9 @@ def covered_values(logger, round):
     return {(name, round["round"]): value for name, value in read if name not in round["unreached"]}
 
 
-def check(seed, count, folder, processes):
-    site = wired_site(folder / "site", 8, 1, "[feed]\nlate_seconds = 2\n[alarms]\nunreached_rounds = 4")
+def check(seed, count, folder, processes, limit=False):
+    more = "high = 800\n" * limit + "[feed]\nlate_seconds = 2\n[alarms]\nunreached_rounds = 4"
+    site = wired_site(folder / "site", 8, 1, more)
     broker, broker_up, path = Mosquitto(processes, folder), threading.Lock(), folder / "pier.csv"
     fed = Fed(processes, site, "--feed", path, "--feed", f"mqtt://127.0.0.1:{broker.port}/bridge")
     broker.await_subscription()
@@ -112,7 +114,14 @@ def check(seed, count, folder, processes):
     for each in fed.get("values", limit=1000):
         own = each["channels"].get("strain", {"sensors": [], "values": []})
         saved = {(name, each["round"]): v for name, v in zip(own["sensors"], own["values"], strict=True)}
-        assert each["round"] >= len(rounds) or saved == covered_values(logger, rounds[each["round"]])
+        whole = {"round": each["round"], "unreached": [] if each["round"] < count else logger.names}
+        assert saved == covered_values(logger, whole)
+    limits = [
+        each["sensors"]["names"]
+        for each in fed.get("events", limit=1000)
+        if each["kind"] == "limit" and each["sensors"]
+    ]
+    assert {*map(tuple, limits)} == ({("H4",)} if limit else set()), limits
     recorder.terminate()
     assert recorder.wait() == 0
     check_record(rules.History.load(folder / "record.gz"), logger, count)
@@ -124,8 +133,9 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--seconds", type=int, default=90, choices=range(1, 800), metavar="1..799")
+    parser.add_argument("--limit", action="store_true")
     options = parser.parse_args()
     print(f"A failure leaves its files in {(scratch := Path(mkdtemp()))}", flush=True)
     with Processes(scratch) as processes:
-        check(options.seed, options.seconds, scratch, processes)
+        check(options.seed, options.seconds, scratch, processes, options.limit)
     shutil.rmtree(scratch)

@@ -1,8 +1,9 @@
 """Plays seeded trials of a feed with unlike loggers, and feeds it damaged files and messages.
 
-python -m benchmarks.feed_trials [--first 0] [--seeds 2000] [--jobs 4]
+python -m benchmarks.feed_trials [--first 0] [--seeds 2000] [--jobs 4] [--limits]
 
 See harness/feed_trials.py for what each trial checks, and harness/feed_damage.py for the damage.
+`--limits` plays those of harness/limit_trials.py instead, with fast and hourly loggers amid overloads.
 """
 
 import argparse
@@ -14,6 +15,7 @@ from tempfile import TemporaryDirectory
 
 from harness.feed_damage import damage
 from harness.feed_trials import Trial
+from harness.limit_trials import LimitTrial
 
 
 def failure(seed):
@@ -28,14 +30,26 @@ def failure(seed):
     return None
 
 
+def failure_of_limits(seed):
+    logging.disable()
+    with TemporaryDirectory() as folder:
+        try:
+            LimitTrial(seed, Path(folder)).play()
+        except Exception as error:
+            return f"seed {seed}: {error!r}"
+    return None
+
+
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--first", type=int, default=0)
     parser.add_argument("--seeds", type=int, default=2000)
     parser.add_argument("--jobs", type=int, default=4)
+    parser.add_argument("--limits", action="store_true")
     options, failed = parser.parse_args(), 0
     with ProcessPoolExecutor(options.jobs) as pool:
-        for text in filter(None, pool.map(failure, range(options.first, options.first + options.seeds))):
+        seeds = range(options.first, options.first + options.seeds)
+        for text in filter(None, pool.map(failure_of_limits if options.limits else failure, seeds)):
             failed += 1
             print(text, flush=True)
     print(f"{failed} of {options.seeds:,} seeds failed")

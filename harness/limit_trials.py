@@ -70,6 +70,11 @@ class LimitTrial:
         limits = "".join(f"{name} = {bound}\n" for name, (_, bound) in LIMITS.items())
         channels = "".join(f"[channels.{x}]\nresolution = 1\nk = 1\n{limits}" for x in CHANNELS)
         late = "[feed]\nlate_seconds = 250\n" * any(each.upload_s > 1 for each in self._loggers)
+        if self._draw.random() < 0.5:
+            own = ((n, 250 if each.upload_s > 1 else USUAL_S) for n, each in enumerate(self._loggers))
+            late = "".join(
+                f'[sources.s{n}]\npaths = "../loggers/{n}.csv"\nlate_seconds = {s}\n' for n, s in own
+            )
         (folder / "site.toml").write_text(f"round_seconds = {ROUND_S}\n{late}{channels}")
         rows = "".join(f"{x},{self._channels[x]},0,0,0,{self._zeros[x]}\n" for x in self._names)
         (folder / "sensors.csv").write_text(f"sensor,channel,x,y,z,zero\n{rows}")
@@ -104,7 +109,8 @@ class LimitTrial:
         """Returns the log's verdicts."""
         draw, home = self._draw, self._folder / "loggers"
         home.mkdir()
-        with closing(Bench(self._folder / "feed", self._site(), home, now_s=START_S)) as bench:
+        undeclared = [] if (site := self._site()).settings.sources else [home]
+        with closing(Bench(self._folder / "feed", site, *undeclared, now_s=START_S)) as bench:
             before_s, now_s, backup = -1, 0, bench.backup()
             while before_s < ROUNDS * ROUND_S:
                 bench.now_s, new = START_S + now_s, {}

@@ -45,6 +45,25 @@ def test_a_reading_beyond_a_limit_waits_for_no_hourly_logger(begin, path):
     assert [each.covered for each in bench.run()] == [8] * 3 and not bench.warning
 
 
+@pytest.mark.parametrize(("lacking", "waits_s"), [("live", 15), ("hourly", 3700)])
+def test_a_round_waits_for_each_source_as_long_as_that_may_be_late(begin, tmp_path, lacking, waits_s):
+    def deliver(source, record):
+        head = {"live": "time,H1,H2,H3,H4", "hourly": "time,H5,H6,H7,H8"}[source]
+        append(
+            tmp_path / f"{source}.csv", f"{head}\n" * (not record) + f"{logger.stamp(record)}{',600' * 4}\n"
+        )
+
+    live, hourly = (f'[sources.{x}]\npaths = "{tmp_path / x}.csv"\n' for x in ("live", "hourly"))
+    bench, logger = begin(more=f"{live}{hourly}late_seconds = 3700")
+    for source in "live", "hourly":
+        deliver(source, 0)
+    assert len(bench.run(30)) == 1
+    bench.restart()
+    deliver("live" if lacking == "hourly" else "hourly", 1)
+    assert bench.run(waits_s - 1) == []
+    assert [(each.covered, each.awaited) for each in bench.run(1)] == [(4, [])]
+
+
 def test_a_logger_that_has_fallen_silent_is_not_excused_by_another_s_overload(begin, path):
     bench, logger = begin(more=f"high = 700\n{HOURLY}")
     bench.run(3750)

@@ -151,6 +151,21 @@ def test_the_lost_rounds_come_back_as_they_were(pier, terms):
     assert [(each.revision, each.channels, readings(each)) for each in pier.bench.verdicts()] == before
 
 
+@pytest.mark.parametrize("was", ["ignored", "retired"])
+def test_a_sensor_whose_return_was_lost_loses_no_reading(pier, was):
+    pier.record()
+    pier.revise(0, '[readings]\nignore = ["H8"]' * (was == "ignored"), sensors=7)
+    pier.record()
+    backup = pier.bench.backup()
+    pier.revise(0)
+    pier.record()
+    pier.bench.restore(backup)
+    pier.record()
+    pier.bench.recover()
+    assert len(pier.zeros) == 4
+    assert [readings(each) for each in pier.bench.rounds[2:]] == [pier.logger.values(n) for n in (2, 3)]
+
+
 @pytest.mark.parametrize("release", ["0.4.0", "0.4.1"])
 @pytest.mark.parametrize("is_lost", [False, True], ids=["its rounds", "its revision too"])
 def test_a_zero_counts_though_a_restore_came_before_the_upgraded_feed_first_ran(

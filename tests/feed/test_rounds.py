@@ -152,7 +152,7 @@ def test_a_record_is_not_judged_again_once_its_values_are_forgotten(begin, path,
     bench, logger = begin(at=3)
     append(path, LONG + long(logger, 0) + long(logger, 1, range(4)))
     bench.run(15)
-    bench.spool.db.execute("DELETE FROM outbox")
+    bench.save()
     append(path, long(logger, 2))
     bench.run()
     append(path, long(logger, 0) + long(logger, 1, range(4)))

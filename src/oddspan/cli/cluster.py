@@ -354,8 +354,15 @@ def _serving(site_folder: Path, folder: Path, options: "UpOptions") -> Iterator[
     from oddspan.feed.sources import require_feedable
     from oddspan.launch.up import serving
 
-    site = _checked_site(site_folder, lenient=(folder / "site.txt").exists(), live=bool(options.feed))
+    is_old = (folder / "site.txt").exists()
+    site = _checked_site(site_folder, lenient=is_old, live=bool(options.feed))
     (require_feedable if options.feed else _require_mesh)(site)
+    if options.feed and not (site.wired or is_old):
+        raise UserError(
+            f"{site_folder} has a mesh, and a cluster with a feed plays none, so its sensors would all be"
+            " unreached. If loggers read them all, take links.csv and [radio] out. Otherwise give the"
+            " loggers' sensors a site of their own"
+        )
     pace_s = site.round_seconds / options.speed
     _tell(f"Starting {site.name}: {site.sensors:,} sensors, a round every {pace_s:g} s")
     with serving(site, folder, options, _tell) as cluster:

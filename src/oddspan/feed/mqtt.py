@@ -111,7 +111,8 @@ def _session(
     own = Session(name or name_of(broker.topic), layer, source)
     for other in [each for each in state.sessions if each.name == own.name]:
         if not (theirs := given.get((Layer(other.layer), other.source))):
-            state.sessions.remove(other)  # Only the broker's address or the user has changed.
+            state.sessions.remove(other)  # Its source has changed, but not its name.
+            own.former_topics = sorted({*other.former_topics, _broker(other).topic} - {broker.topic})
         elif theirs.host == broker.host and (theirs.port == broker.port or theirs.user != broker.user):
             own.name = name_of(source)  # A broker admits one client of a name.
     state.sessions.append(own)
@@ -308,7 +309,7 @@ class MqttSource:
         self._is_connected, self._trouble = True, None
         self._is_resumed = self._begun and flags.session_present
         if self._successors:
-            client.unsubscribe(self._broker.topic)
+            client.unsubscribe([self._broker.topic, *self._session.former_topics])
             return
         if self._begun and not flags.session_present:
             self._doubts.add(_FORGOTTEN)
@@ -325,3 +326,5 @@ class MqttSource:
         self._trouble = next((f"the broker refuses the topic: {each}" for each in refusals), None)
         self.is_subscribed = not self._trouble
         self._begun |= self.is_subscribed
+        if self.is_subscribed and self._session.former_topics:
+            client.unsubscribe(self._session.former_topics)

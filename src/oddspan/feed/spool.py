@@ -204,6 +204,8 @@ class Session(Struct):
     source: str
     begun: bool = False
     """The broker has confirmed its subscription."""
+    former_topics: list[str] = []
+    """Those that its source had under the same client id. It gives them up once it has its own."""
 
 
 def draw_id() -> int:
