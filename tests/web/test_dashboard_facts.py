@@ -118,3 +118,18 @@ def test_signing_out_goes_to_a_station_that_answers(tmp_path, visit):
         page.get_by_role("button", name="Sign out").click()
         expect(page).to_have_url(re.compile(re.escape(cluster.urls[1])))
         expect(page.locator("#token-dialog")).to_be_visible()
+
+
+@pytest.mark.parametrize("width", [360, 1280])
+def test_no_column_of_the_batteries_is_cut_off(tmp_path, visit, width):
+    with served(dashboard.bridge(tmp_path), tmp_path) as cluster:
+        cluster.save()
+        forecast = http.get(f"{cluster.urls[0]}/api/batteries?limit=3").json()
+        for each in forecast["batteries"]:
+            each.update(due="2033-01-01T00:00:00Z", left_share=0.9, drain_uc=1200)
+            each.update(left_basis="reported", drain_basis="reckoned")
+        page = visit(cluster.urls[0], width=width)
+        page.route(re.compile("/api/batteries"), lambda route: route.fulfill(json=forecast))
+        page.get_by_role("tab", name="Batteries").click()
+        expect(page.locator("#list tbody tr")).to_have_count(3)
+        assert page.locator("#list").evaluate("list => list.scrollWidth <= list.clientWidth")
