@@ -15,7 +15,7 @@ import numpy as np
 from benchmarks.alternatives.web_array_timers import ArrayTimers
 from harness.web.fake import as_watched, decide, decide_exactly
 from harness.web.helpers import bridge
-from oddspan.alarms import outliers, severity
+from oddspan.alarms import marks, outliers
 from oddspan.alarms.rules import Tracker
 from oddspan.alarms.watched import wanted
 from oddspan.site.load import load_site
@@ -32,9 +32,8 @@ def delays(site, rounds):
         site.alarms = AlarmSettings(on, off)
         print(f"  on {on}, off {off}: {outcome(site, decisions, rows)}")
     site.alarms = AlarmSettings()
-    rivals = [(outliers, "ABSENCES_TO_FORGET", absences) for absences in (1, 3, 10)]
-    rivals += [(severity, "CREEP_ROUNDS", rounds) for rounds in (1, 16, 10**9)]
-    rivals += [(severity, "LEAST_GROWTH", thresholds) for thresholds in (0, 2)]
+    rivals = [(marks, "ABSENCES_TO_FORGET", absences) for absences in (1, 3, 10)]
+    rivals += [(outliers, "DEADBAND", thresholds) for thresholds in (2, 8)]
     for owner, name, value in rivals:
         with patch.object(owner, name, value):
             print(f"  {name} = {value}: {outcome(site, decisions, rows)}")

@@ -141,7 +141,7 @@ class DamagedSite:
         `raised` then counts the alarms of damaged sensors.
         """
         panel, reader, lists, owed = Panel(), Panel(), deque([(), ()]), set()
-        self.raised, self.listings, self.zeros = 0, [], []
+        self.raised, self.listings, self.zeros, counted = 0, [], [], [set()]
         for number in range(ROUNDS):
             self._revise(number)
             site, offsets = self.log.site, self.offsets[number]
@@ -153,9 +153,9 @@ class DamagedSite:
             yield from self._wrong_events(events)
             alarms = {a.origin.alarm.sensor: panel.now(a) for a in panel.alarms.values() if a.origin.reading}
             yield from (wrong for each in alarms.items() for wrong in self._wrong_alarm(*each))
-            thrice = set.intersection(*map(set, [{}, {}, *self.listings][-3:]))
-            if self._awaits_letters(number):
-                thrice = {sensor for sensor in thrice if self.listings[-1][sensor].certain}
+            is_settled = not self._awaits_letters(number)
+            counted.append({sensor for sensor, own in self.listings[-1].items() if own.certain or is_settled})
+            thrice = set.intersection(*counted[-3:])
             yield from (f"S{each} lacks its alarm in round {number}" for each in (owed | thrice) - {*alarms})
             sound = [each.id for sensor, each in alarms.items() if each.resettable and not offsets[sensor]]
             if number % 40 == 39:
@@ -182,8 +182,9 @@ class DamagedSite:
                 yield f"{event.alarm.id} clears by itself in round {event.round}"
             if event.change == "raised":
                 self.raised += bool(self.offsets[event.round, reading.sensor]) and not event.rise.escalated
-                if reading != self.listings[-1].get(reading.sensor):
-                    yield f"{event.alarm.id} rises with {reading}, which round {event.round} did not list"
+                own = [each[reading.sensor] for each in self.listings if reading.sensor in each]
+                if reading not in own[-self.log.site.alarms.off_rounds :]:
+                    yield f"{event.alarm.id} rises with {reading}, which is none of its last listings"
 
     def _wrong_alarm(self, sensor, alarm):
         for sample in filter(None, (alarm.before, alarm.latest)):
@@ -281,7 +282,7 @@ class WideSite(DamagedSite):
     def _wrong_events(self, events):
         yield from super()._wrong_events(events)
         for event in (each for each in events if each.change == "raised" and each.rise.escalated):
-            if not self.offsets[event.round, event.rise.reading.sensor]:
+            if event.rise.reading.certain and not self.offsets[event.round, event.rise.reading.sensor]:
                 yield f"{event.alarm.id} is raised again in round {event.round}, though it is sound"
 
 

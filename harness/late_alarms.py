@@ -1,10 +1,11 @@
 """Plays `late_records.py` through the alarm rules, amid restarts and racing operators, and judges the events.
 
-The spells are worked out here from the true values. Growth is what the rules find of the same records in
-time.
+The spells and the outliers' growth are worked out here from the true values. Growth beyond a limit is what
+the rules find of the same records in time.
 """
 
 from collections import defaultdict
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -27,12 +28,9 @@ class Deed(NamedTuple):
 
 
 class Watch:
-    """The operators are `careless` if they act on old lists. Otherwise each page is acknowledged at once.
+    """The operators are `careless` if they act on old lists. Otherwise each page is acknowledged at once."""
 
-    The exception is an alarm that `waits` after a tick.
-    """
-
-    def __init__(self, records, verdicts, careless, waits=lambda tick, name: False):
+    def __init__(self, records, verdicts, careless):
         self.site, self.dice, self.verdicts = records.site, records.dice, verdicts
         self.panel, self.closed, self.notes = Panel(), {}, 0
         self.events, self.deeds, self.lists, self.rounds = [], [], [], []
@@ -42,8 +40,7 @@ class Watch:
             self.lists.append((self.panel.tracker.rounds - 1, self.notes, dict(self.panel.alarms)))
             if not careless:
                 for name in [name for name, alarm in self.panel.alarms.items() if alarm.state == "new"]:
-                    if not waits(verdict.tick, name):
-                        self._act(self.step, name, "acknowledged", True)
+                    self._act(self.step, name, "acknowledged", True)
             elif self.dice.random() < 0.3 and verdict.tick < TICKS - 40:
                 self._act_carelessly()
             if careless and self.dice.random() < 0.02:
@@ -117,9 +114,11 @@ class LateAlarms:
         self.records = records = Records(folder, seed, swinging)
         self._swinging = swinging
         self.delays, whole = records.site.alarms, records.in_time()
-        self.listed = np.zeros((TICKS, SENSORS))
+        self.distances = np.zeros((TICKS, SENSORS))
         for tick, verdict in enumerate(whole):
-            self.listed[tick, [each.sensor for each in verdict.decision.channels[0].threshold]] = 1
+            for each in verdict.decision.channels[0].threshold:
+                self.distances[tick, each.sensor] = each.distance
+        self.listed = (self.distances > 0) * 1.0
         self.timely = Watch(records, whole, careless=False)
         self.watch = Watch(records, records.delivered(), careless=records.dice.random() < 0.6)
         self.came = defaultdict(list)
@@ -187,42 +186,19 @@ class LateAlarms:
                         yield f"S{sensor} was {words} from tick {ticks[0]} to {ticks[-1]}, unpaged"
 
     def _missed_growth(self):
-        """Some rise must show as much. At a spell's due or a reset, one need only follow its records."""
-        for sensor in range(SENSORS):
-            values, rises = self.records.rows[:, sensor], self.timely.rises("outlier", sensor)
-            said = np.where(np.isnan(values), np.nan, self.listed[:, sensor])
-            dues = [due for _, due in spells(said, self.delays.on_rounds, self.delays.off_rounds)]
-            for ticks, _ in spells(said, 1, self.delays.off_rounds):
-                # After a reset, listings that are not yet due have no alarm to raise again.
-                since = min({*dues} & {*ticks}, default=TICKS) if self._resets(sensor) else 0
-                for earlier, (tick, event) in enumerate(each for each in rises if each[0] in ticks):
-                    worse, shown = event.rise.reading, self.watch.rises("outlier", sensor)
-                    is_told = any(_is_as_bad(each.rise.reading, worse) for _, each in shown)
-                    so_far = [each for each in ticks if each <= tick]
-                    whole = max(self.came[each, sensor][-1] for each in range(ticks[0], tick + 1))
-                    row = so_far[-self.delays.on_rounds :]
-                    if tick < since or tick in dues or self._was_reset(sensor, said, row, whole):
-                        came = [self.came[each, sensor][0] for each in row]
-                        is_told |= not earlier or any(min(came) <= step <= max(came) for step, _ in shown)
-                    if is_told or self._was_reset(sensor, said, so_far, whole):
-                        continue
-                    if any(
-                        _is_as_bad(each.rise.reading, worse) for _, each in self._rises_as_handled(sensor)
-                    ):
-                        yield f"S{sensor} grew to {worse.value} by tick {tick}, and no rise showed as much"
-
-    def _rises_as_handled(self, sensor):
-        """In time, but left unacknowledged where it was. Only a relapse that pages begins its growth anew."""
-
-        def waits(tick, name):
-            if not name.startswith(own) or tick == TICKS - 1:
-                return False
-            step = max(self.came[tick + 1, sensor][0] - 1, 0)
-            new = {x for x, alarm in self.watch.lists[step][2].items() if alarm.state == "new"}
-            return any(x.startswith(own) for x in new - {x.alarm for x in self.watch.deeds if x.step == step})
-
-        own = f"outlier-{sensor}-"
-        return Watch(self.records, self.timely.verdicts, careless=False, waits=waits).rises("outlier", sensor)
+        """No listings may last outside the deadbands of all that was shown. A reset spends those so far."""
+        on, steps = self.delays.on_rounds, len(self.watch.verdicts)
+        for sensor, values in enumerate(self.records.rows.T):
+            shown = [(step, each.rise.reading.value) for step, each in self.watch.rises("outlier", sensor)]
+            came = np.array([self.came[tick, sensor][0] for tick in range(TICKS)])
+            for first, last in pairwise([-1, *(each.step for each in self._resets(sensor)), steps]):
+                news = self.distances[:, sensor] > 0
+                for value in (value for step, value in shown if step > first):
+                    distance = self.distances[values == value, sensor].max()
+                    news &= abs(values - value) >= max(4 * THRESHOLD, distance / 2)
+                said = np.where(np.isnan(values), np.nan, news & (first < came) & (came <= last))
+                for _, due in spells(said, on, self.delays.off_rounds):
+                    yield f"S{sensor} grew to {values[due]:.0f} by tick {due}, and no rise showed as much"
 
     def _missed_overshoots(self):
         """A shared alarm shows only its gravest sensor, so a rise need only follow a record as bad."""
@@ -296,10 +272,3 @@ class LateAlarms:
                 if is_false and not (alarm.disproved or (alarm.uncertain and alarm.cleared is not None)):
                     yield f"{name} is false, and does not say so"
         yield from (f"{name} rose twice" for name in {*ids} if ids.count(name) > 1)
-
-
-def _is_as_bad(shown, worse):
-    """Whether an operator who has seen the one would not be raised again by the other."""
-    return shown.distance >= worse.distance or abs(worse.value - shown.value) < max(
-        shown.distance, 4 * THRESHOLD
-    )

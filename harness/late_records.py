@@ -11,7 +11,7 @@ from msgspec import structs
 
 from harness.sites import write_site
 from oddspan.feed.judge import CentralJudge
-from oddspan.log.decision import LACKS_RECORDS, Decision, refused
+from oddspan.log.decision import Decision, refused
 from oddspan.site.load import load_site
 
 SENSORS, LOGGERS, TICKS, CALM = 18, 3, 260, 60
@@ -125,9 +125,7 @@ class Records:
         if sensors:
             distance = self._judge.distances(steps[None])[0]
             decision = self._judge.decision(0, steps, distance, None, unreached, explained=False)
-            decision = structs.replace(
-                decision, reason=LACKS_RECORDS if self.is_fed and unreached.any() else None
-            )
+            decision = decision if self.is_fed else structs.replace(decision, reason=None, decided_slot=940)
         else:
             decision = refused(0, "nothing came", SENSORS, 1)
         named = structs.replace(

@@ -151,7 +151,7 @@ def early_ends(history, truth, kind, ticks):
 
 
 def untold_growth(history, truth, ticks):
-    """An alarm that has risen once must rise again if its distance doubles before any revision."""
+    """An alarm that has risen once must rise again if it leaves its deadband before any revision."""
     own = defaultdict(list)
     for event in (each for each in _of_kind(history, "outlier") if each["change"] in ("raised", "cleared")):
         own[int(event["alarm"].split("-")[1])].append(event)
@@ -159,18 +159,22 @@ def untold_growth(history, truth, ticks):
     last, listings = max((stop["last"] for stop in history.events["stop"]), default=-1), defaultdict(dict)
     for verdict in (*verdicts(history), *history.rounds.values()) if once else ():
         number = ticks.round_of.get((verdict["clock"], verdict["tick"]), np.inf)
-        for sensor, (_, distance, certain) in entries(verdict, truth.of(verdict)).items():
+        for sensor, (value, _, certain) in entries(verdict, truth.of(verdict)).items():
             if sensor in once and once[sensor]["round"] < number <= last:
                 known = listings[sensor].setdefault(number, [])
-                known += [distance] * bool(certain and truth.of(verdict) is truth)
+                known += [value] * bool(certain and truth.of(verdict) is truth)
     for sensor, by_round in listings.items():
-        size, row = in_steps(once[sensor]["reading"], truth)[1], 0
-        for number, distances in sorted(by_round.items()):
-            row = (row + 1) * (min(distances, default=0) - size >= max(size, 4 * truth.d(sensor)))
+        (shown, distance, _), row = in_steps(once[sensor]["reading"], truth), 0
+        for place, (number, values) in enumerate(sorted(by_round.items()), 1):
+            # A later spell can have a mark that paged nobody, up to a deadband away.
+            deadbands = 1 if number == once[sensor]["round"] + place else 2
+            move = min((abs(value - shown) for value in values), default=0)
+            is_news = move >= deadbands * max(distance / 2, 4 * truth.d(sensor))
+            row = (row * (number - 1 in by_round) + 1) * is_news
             if row == ticks.delay:
                 yield (
                     "alarms",
-                    f"{once[sensor]['alarm']} had doubled by round {number}, and did not rise again",
+                    f"{once[sensor]['alarm']} had moved far by round {number}, and did not rise again",
                 )
                 break
 

@@ -1,11 +1,11 @@
-"""Outliers' alarms, worked out from the saved rounds by the rules of docs/alarms.md. All is in steps."""
+"""Outliers' alarms, worked out from the saved rounds by the rules of docs/alarms.md."""
 
-import math
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 import numpy as np
 
-LETTER_ROUNDS, WATCH_ROUNDS = 3, 24
+LETTER_ROUNDS = 3
 
 
 @dataclass
@@ -34,97 +34,101 @@ class Episode:
         return number in self.resettable and not any(seen < each <= number for each in self.listed)
 
 
-class Growth:
-    """Whether an active outlier has become much worse."""
+class Reading(NamedTuple):
+    """One that a round has listed, in the steps of the `truth` of then."""
 
-    def __init__(self, sensor, entry, number, truth, listings):
-        self.sensor, self.number, self.truth, self.streak, self.revised = sensor, number, truth, 0, False
-        self.value, self.distance, self.certain = entry
-        self.size, self.baseline, self.is_worse = self.distance, self.value, False
-        self.paged, self.worse = math.inf, []
-        self.distances = [own[1] * then.step[sensor] / truth.step[sensor] for own, then in listings]
-        self._suspect_spike(self.distances or [self.distance])
+    sensor: int
+    value: int
+    distance: int
+    certain: bool
+    truth: object
 
-    def _suspect_spike(self, counted):
-        """The last of these distances has risen."""
-        counted = counted[-self.truth.alarms["on_rounds"] :]
-        alike = sum(not self._is_double(counted[-1], each) for each in counted)
-        self.least, self.lasted = int(min(counted)), alike % len(counted)
+    @property
+    def step(self):
+        return self.truth.step[self.sensor]
 
-    def _is_double(self, distance, before):
-        return distance >= before + max(before, 4 * self.truth.d(self.sensor))
+    @property
+    def d(self):
+        return self.truth.d(self.sensor)
 
-    def _revise(self, new, value):
-        old, sensor = self.truth, self.sensor
-        units = {each.query(sensor).get("unit", "") for each in (old, new)}
-        is_relabelled = math.isclose(*(each.d(sensor) * each.step[sensor] for each in (old, new)))
-        if is_comparable := len(units) == 1 or is_relabelled:
-            scale = old.step[sensor] / new.step[sensor]
-            added = (old.zero[sensor] - new.zero[sensor]) / new.step[sensor]
-            self.baseline, self.value = self.baseline * scale + added, self.value * scale + added
-        else:
-            scale, self.baseline, self.value = new.d(sensor) / old.d(sensor), value, value
-        self.size, self.distance = round(self.size * scale), self.distance * scale
-        self.revised = is_comparable and (self.revised or self._gauging(old) != self._gauging(new))
-        self.truth, self.paged, self.least = new, self.paged * scale, self.least * scale
-        self.distances, self.worse = ([each * scale for each in own] for own in (self.distances, self.worse))
+    @property
+    def unit(self):
+        return self.truth.query(self.sensor).get("unit", "")
 
-    def _gauging(self, truth):
-        own, query = (
-            truth.in_use & (truth.channel_of == truth.channel_of[self.sensor]),
-            truth.query(self.sensor),
-        )
-        tables = np.flatnonzero(own), truth.zero[own], truth.per_kelvin[own], truth.step[own]
-        return query.get("k"), query.get("unit", ""), [each.tolist() for each in tables]
+    @property
+    def level(self):
+        return self.value * self.step + self.truth.zero[self.sensor]
 
-    def begin_anew(self, entry, has_risen):
-        if has_risen or (entry[1] < self.size and not self.is_worse):
-            self.baseline, self.size, self.streak = *entry[:2], 0
-        if has_risen:
-            (self.value, self.distance, self.certain), self.revised, self.paged = entry, False, math.inf
-            self._suspect_spike([*self.distances[:-1], self.distance])
+    def is_like(self, other):
+        slopes = {each.truth.per_kelvin[self.sensor] for each in (self, other)}
+        return self.unit == other.unit and len(slopes) == 1
 
-    def doubled(self, entry, number, truth):
-        (value, distance, certain), d = entry, truth.d(self.sensor)
-        if truth is not self.truth:
-            self._revise(truth, value)
-        moved = abs(value - self.value)
-        if certain:
-            self.size = self.size if self.certain else min(self.size, int(distance + moved))
-            explained = np.clip(distance, self.distance - moved, self.distance + moved)
-            added = int(distance - explained) * self.revised
-            self.size, self.paged = max(self.size + added, 1), max(self.paged + added, 1)
-            self.value, self.distance, self.certain, self.revised = value, distance, True, False
-        else:
-            distance = min(distance, self.distance + moved)
-        was_spike = False
-        if 0 < self.lasted < truth.alarms["on_rounds"]:
-            lasting = max(self.least, int(distance))
-            self.lasted += -1 / 2 if self._is_double(min(self.paged, self.size), lasting) else 1
-            if was_spike := not self.lasted:
-                self.paged, self.lasted = lasting, int(lasting > self.least)
-        reach, self.number = d * max(number - self.number, 0) / 4, number
-        self.baseline += np.clip(value - self.baseline, -reach, reach)
-        grown = int(max(distance - self.size, abs(value - self.baseline)))
-        grown *= grown >= max(self.size, 4 * d)
-        self.is_worse = grown > 0 or self._is_double(distance, self.paged)
-        if was_spike and not self.is_worse:
-            self.size, self.baseline = self.paged, value
-        self.distances.append(distance)
-        self.worse += [distance] * bool(self.is_worse)
-        self.streak = max(self.streak + (1 if self.is_worse else -1 / 2), 0)
-        if self.streak < truth.alarms["on_rounds"]:
-            return False
-        self.size, self.baseline, self.streak = max(self.size + grown, int(distance)), value, 0
-        self.paged = int(distance) if int(distance) < self.size else math.inf
-        self._suspect_spike(self.worse)
-        return True
+    def has_in_deadband(self, other):
+        deadband = max(4 * self.d, self.distance / 2 * self.certain)
+        if other.truth is self.truth:
+            return abs(other.value - self.value) < deadband
+        if self.is_like(other):
+            return abs(other.level - self.level) < deadband * self.step
+        scale = other.step / self.step if self.unit == other.unit else self.d / other.d
+        return not other.certain or abs(other.distance * scale - self.distance) < deadband
+
+    def is_serious(self, now):
+        is_same_unit = now.query(self.sensor).get("unit", "") == self.unit
+        d_now = round(now.d(self.sensor) * now.step[self.sensor] / self.step) * is_same_unit
+        return self.distance >= 2 * max(self.d, d_now)
+
+
+class Course:
+    """A sensor's readings since it was last sound for long. A sound one is None."""
+
+    def __init__(self):
+        self.readings, self.marked, self.quiet = [], set(), 0
+
+    def take(self, reading, alarms):
+        """Returns the readings that become marks."""
+        self.readings.append(reading)
+        self.quiet = 0 if reading else self.quiet + 1
+        marks, found = self.marks(alarms["off_rounds"]), []
+        is_unlike = reading and marks and not marks[-1].is_like(reading)
+        if is_unlike and reading.certain and marks[-1].has_in_deadband(reading):
+            self.marked.add(len(self.readings) - 1)
+        while reading and (at := self._lasting(alarms["on_rounds"], alarms["off_rounds"])) is not None:
+            self.marked.add(at)
+            found.append(self.readings[at])
+        return found
+
+    def marks(self, off):
+        """Of the last spell."""
+        return [self.readings[at] for at in self._spells(off)[-1] if at in self.marked]
+
+    def _spells(self, off):
+        spells, quiet = [[]], 0
+        for at, reading in enumerate(self.readings):
+            spells += [[]] * bool(reading and quiet >= off)
+            spells[-1].append(at)
+            quiet = 0 if reading else quiet + 1
+        return spells
+
+    def _lasting(self, on, off):
+        """The median of the first news that has lasted."""
+        count, news = 0, []
+        for spell in self._spells(off):
+            marks = [at for at in spell if at in self.marked]
+            for at in spell:
+                mark, own = [each for each in marks if each <= at][-1:] or marks[:1], self.readings[at]
+                if own and not any(self.readings[each].has_in_deadband(own) for each in mark):
+                    count, news = count + 1, [*news[-on:], at]
+                else:
+                    count = max(count - 1 / 2, 0)
+                if count >= on:
+                    return sorted(news[-on:], key=lambda each: self.readings[each].level)[on // 2]
+        return None
 
 
 @dataclass
 class Case:
     episode: Episode
-    growth: Growth
+    shown: list
     unlisted: int = 0
     owes_hidden: bool = True
     acknowledged: bool = False
@@ -132,21 +136,12 @@ class Case:
     shelved: bool = False
     muted: bool = False
     """It last rose under a shelf."""
-    relapse: float | None = None
-    """Once it has been resettable, its count towards a relapse."""
-    listings: list = field(default_factory=list)
-    """Each with the truth of then, until others have raised it by joining it."""
-    is_joined: bool = False
     is_restored: bool = False
     """It is from before a restore, and has not risen since."""
 
-    def has_company(self, number, truth):
-        """Whether, by the true values, others have come half a threshold nearer since one of those."""
-        sensor, steps = self.growth.sensor, truth.steps[number]
-        gaps = np.sort(abs(steps[truth.channel_of == truth.channel_of[sensor]] - steps[sensor]))
-        own = (entry for entry, then in self.listings if then is truth)
-        furthest = max((distance - abs(steps[sensor] - value) for value, distance, _ in own), default=0)
-        return 2 * (furthest - gaps[truth.query(sensor)["k"]]) >= truth.d(sensor)
+    @property
+    def is_set_aside(self):
+        return self.acknowledged or self.shelved
 
     def rise(self, number):
         self.episode.escalations.append(number)
@@ -156,69 +151,68 @@ class Case:
 
 class Outliers:
     def __init__(self, found, sensors, taken=(), rises=()):
-        """A round does not say whose values it saves. So the `rises` tell when a joined sensor had one."""
-        self.found, self.cases, self.taken, self.rises = found, {}, taken, rises
-        self.unraised = {}
-        self.counts, self.awaited, self.waited = np.zeros(sensors), np.zeros(sensors, bool), 0
+        """A round does not say whose values it saves. So the `rises` tell if one was known to be back."""
+        self.found, self.cases, self.courses, self.taken, self.rises = found, {}, {}, taken, rises
+        self.awaited, self.waited = np.zeros(sensors, bool), 0
 
     def revise(self, old, new):
         renamed = ~np.isin(old.channel_of, [*new.channels, ""]) & ~np.isin(new.channel_of, [*old.channels])
         moved = (old.channel_of != new.channel_of) & ~renamed
         self.awaited |= moved | (old.zero != new.zero) | (old.step != new.step)
+        self.awaited |= (old.per_kelvin != new.per_kelvin) | ~old.in_use
         self.awaited, self.waited = self.awaited & new.in_use, 0
-        self.counts *= new.in_use
+        self.courses = {s: each for s, each in self.courses.items() if new.in_use[s] or s in self.cases}
 
     def take(self, round, truth, absent):
         """`absent` is a mask of the sensors that the round has judged, and not listed."""
-        number, listed, unsettled = round["round"], entries(round, truth), self._unsettled(round, truth)
-        self.counts = np.maximum(self.counts - absent / 2, 0)
+        number, unsettled, alarms = round["round"], self._unsettled(round, truth), truth.alarms
+        entered = entries(round, truth).items()
+        listed = {s: own for s, own in entered if own[2] or truth.channel_of[s] not in unsettled}
+        for sensor in sorted({*listed, *(each for each in self.courses if absent[each])}):
+            course, case = self.courses.setdefault(sensor, Course()), self.cases.get(sensor)
+            reading = Reading(sensor, *listed[sensor], truth) if sensor in listed else None
+            if reading and case and case.is_restored and (sensor, number) in self.rises:
+                case.acknowledged, course.marked = True, set()
+                del course.readings[: max(len(course.readings) + 1 - alarms["on_rounds"], 0)]
+            for mark in course.take(reading, alarms):
+                self._mark(mark, number)
+            if case and course.quiet == alarms["off_rounds"] and _is_queried(sensor, truth):
+                self._end_spell(case, course, sensor, number, truth)
+            if course.quiet >= max(alarms["off_rounds"], 2 * alarms["on_rounds"]):
+                del self.courses[sensor]
         for sensor, case in self.cases.items():
-            if case.relapse is not None and absent[sensor]:
-                case.relapse = max(case.relapse - 1 / 2, 0)
-        for sensor, entry in listed.items():
-            trusted = entry[2] or truth.channel_of[sensor] not in unsettled
-            if sensor not in self.cases:
-                self.unraised.setdefault(sensor, []).append((entry, truth))
-            if case := self.cases.get(sensor):
-                has_grown = case.growth.doubled(entry, number, truth)
-                is_due = case.relapse is not None and case.relapse + 1 >= truth.alarms["on_rounds"]
-                if case.relapse is not None and not is_due:
-                    case.relapse += 1
-                if has_grown or (is_due and trusted and (case.acknowledged or case.shelved)):
-                    case.rise(number)
-                elif case.is_restored and (sensor, number) in self.rises:
-                    case.rise(number)
-                    is_due = True
-                if is_due and trusted:
-                    case.episode.relapses.append(number)
-                    case.relapse = None
-                    case.growth.begin_anew(entry, number in case.episode.escalations)
-            elif self.counts[sensor] + 1 < truth.alarms["on_rounds"]:
-                self.counts[sensor] += 1
-            elif trusted:
-                self.open(new_id(f"outlier-{sensor}-{number}", self.taken), Episode(number, 1), entry, truth)
-        for sensor, case in self.cases.items():
-            queried = truth.in_use[sensor] and "threshold" in truth.query(sensor)
+            queried = _is_queried(sensor, truth)
             case.unlisted = 0 if sensor in listed else case.unlisted + bool(queried and absent[sensor])
             case.episode.listed += [number] * (sensor in listed)
-            if sensor in listed:
-                case.listings.append((listed[sensor], truth))
-                case.is_joined &= case.relapse is not None
-            elif queried and absent[sensor] and case.listings and not case.is_joined:
-                case.is_joined = bool(case.has_company(number, truth))
-            has_ended = case.relapse is not None or case.unlisted >= truth.alarms["off_rounds"]
-            if sensor not in listed and has_ended and case.is_joined:
-                is_recent = case.unlisted <= truth.alarms["off_rounds"] + WATCH_ROUNDS
-                case.episode.relapses += [number] * is_recent
-                if (case.acknowledged or case.shelved) and (sensor, number) in self.rises:
-                    case.rise(number)
-                    case.episode.listed.append(number)
-                    case.listings, case.is_joined = [], False
-                    case.unlisted, case.relapse = 1, case.relapse or 0
-            if not queried or case.unlisted >= truth.alarms["off_rounds"]:
+            if not queried:
+                self.courses.pop(sensor, None)
+            if not queried or case.unlisted >= alarms["off_rounds"]:
                 case.episode.resettable.add(number)
                 case.episode.hidden += [number] * case.owes_hidden
-                case.owes_hidden, case.relapse = False, case.relapse or 0
+                case.owes_hidden = False
+
+    def _mark(self, mark, number):
+        if (case := self.cases.get(mark.sensor)) is None:
+            episode = self.found[new_id(f"outlier-{mark.sensor}-{number}", self.taken)] = Episode(number, 1)
+            self.cases[mark.sensor] = Case(episode, [mark])
+        elif case.is_set_aside or not any(each.has_in_deadband(mark) for each in case.shown):
+            case.shown.append(mark)
+            case.rise(number)
+        else:
+            case.episode.relapses.append(number)
+
+    def _end_spell(self, case, course, sensor, number, truth):
+        """It must page if the true values show that no saved one can be back, and otherwise it may."""
+        off = truth.alarms["off_rounds"]
+        if not (serious := [each for each in course.marks(off) if each.is_serious(truth)]):
+            return
+        case.episode.relapses.append(number)
+        last = max(each for each in case.episode.listed if each < number) if case.episode.listed else 0
+        before = truth.steps[: max(case.episode.raised + 1 - truth.alarms["on_rounds"], 0), sensor]
+        is_near = abs(before[:, None] - truth.steps[last + 1 : number + 1, sensor]) <= 2 * truth.d(sensor)
+        is_astray = any(each.certain for each in serious) and len(truth.under) == 1 and not is_near.any()
+        if case.is_set_aside and (is_astray or (sensor, number) in self.rises):
+            case.rise(number)
 
     def restore(self):
         """Each alarm may rise once more. No round says when the log heard of it, so the `rises` tell."""
@@ -232,12 +226,15 @@ class Outliers:
                 case.episode.resettable.add(number)
 
     def open(self, alarm, episode, entry, truth):
-        sensor, number = map(int, alarm.partition(".")[0].split("-")[1:])
+        """For a page that went ahead of the rounds."""
+        sensor = int(alarm.split("-")[1])
         if sensor not in self.cases:
-            self.found[alarm], self.counts[sensor] = episode, 0
-            listings = self.unraised.pop(sensor, [])
-            self.cases[sensor] = Case(
-                episode, Growth(sensor, entry, number, truth, listings), listings=listings
+            mark, course = Reading(sensor, *entry, truth), Course()
+            course.readings, course.marked = [mark], {0}
+            self.found[alarm], self.cases[sensor], self.courses[sensor] = (
+                episode,
+                Case(episode, [mark]),
+                course,
             )
 
     def acknowledge(self, alarm):
@@ -260,7 +257,9 @@ class Outliers:
         episode = self.found.get(alarm)
         if episode and episode.cleared > number and episode.can_be_reset(number, seen):
             episode.cleared = number
-            del self.cases[int(alarm.split("-")[1])]
+            del self.cases[sensor := int(alarm.split("-")[1])]
+            if sensor in self.courses and self.courses[sensor].marked:
+                del self.courses[sensor]
 
     def _unsettled(self, round, truth):
         """The channels in which a sensor awaits a revision's letter."""
@@ -268,6 +267,10 @@ class Outliers:
         self.waited = self.waited + 1 if still.any() and (still == self.awaited).all() else 0
         self.awaited = still & (self.waited < LETTER_ROUNDS)
         return {*truth.channel_of[self.awaited]}
+
+
+def _is_queried(sensor, truth):
+    return truth.in_use[sensor] and "threshold" in truth.query(sensor)
 
 
 def new_id(alarm, taken):

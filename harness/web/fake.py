@@ -94,6 +94,11 @@ def decide(site, number, outliers=(), *, top=None, unreached=(), no_reading=(), 
     )
 
 
+def slight(*sensors):
+    """Outliers of `small_site` for `decide`. Their spells are not serious, so their ends page nobody."""
+    return dict.fromkeys(sensors, (4026, 60))
+
+
 def _count(spans):
     return sum(stop - start for start, stop in spans)
 

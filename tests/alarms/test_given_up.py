@@ -6,7 +6,7 @@ import pytest
 from msgspec import structs
 
 from harness.log.stores import execute
-from harness.web.fake import START, Log, decide, indexed, save_findings
+from harness.web.fake import START, Log, decide, indexed, save_findings, slight
 from harness.web.helpers import small_site
 from oddspan.alarms.notes import Act, EndWorks, Pin, PlanWorks, encode_note
 from oddspan.errors import UserError
@@ -39,12 +39,12 @@ def changes(index):
 def log(tmp_path):
     """S7 rises in round 2, and is acknowledged and pinned. S9 rises in round 5. Both are then mended."""
     log = Log(small_site(tmp_path))
-    log.save(outliers=[7], times=3)
+    log.save(outliers=slight(7), times=3)
     save_findings(log)
     for action in Act(b"1", ("outlier-7-2",), "day shift", ""), Pin(b"2", 7, True, "day shift", ""):
         log.save_note(encode_note(action))
         save_findings(log)
-    for outliers, times in ([7, 9], 3), ([], 10):
+    for outliers, times in (slight(7, 9), 3), ([], 10):
         log.save(outliers=outliers, times=times)
         save_findings(log)
     return log
@@ -144,7 +144,7 @@ def test_an_alarm_whose_events_and_action_are_given_up_rises_again_from_its_soun
 @pytest.mark.parametrize("rounds", [None, 40])
 def test_an_alarm_is_listed_though_the_action_that_its_later_events_name_is_given_up(tmp_path, rounds):
     log = Log(small_site(tmp_path))
-    log.save(outliers=[7], times=3)
+    log.save(outliers=slight(7), times=3)
     save_findings(log)
     first = log.tip.notes
     log.save_note(encode_note(Act(b"1", ("outlier-7-2",), "day shift", "", rounds=rounds)))

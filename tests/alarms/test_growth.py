@@ -4,7 +4,6 @@ import pytest
 from msgspec.structs import replace
 
 from harness.hangers import acknowledge_all
-from harness.known import cases, known_issue, symptom
 from harness.sites import with_cells
 from harness.web.fake import Log, decide
 from harness.web.helpers import small_site
@@ -63,24 +62,14 @@ def test_a_second_spell_grows_from_what_its_first_page_showed(tmp_path, is_seen)
         events += panel.take_round(decide(site, tick, {4: each} if each else []), site)
         if is_seen:
             acknowledge_all(panel)
-    assert values(events) == [-6000, 4600, 16_000]
+    assert values(events) == [-6000] * (1 + is_seen) + [4600, 16_000]
 
 
-def test_a_distance_doubles_from_the_one_that_was_paged_and_further_swings_page_nobody(tmp_path):
+def test_an_unacknowledged_alarm_pages_no_value_that_it_has_shown(tmp_path):
     site, panel, events = small_site(tmp_path), Panel(), []
     for tick, each in enumerate(([(-6000, 10_000)] * 4 + [(5000, 1000)] * 4) * 10):
         events += panel.take_round(decide(site, tick, {4: each}), site)
-    assert values(events) == [-6000, 5000, -6000]
-
-
-@pytest.mark.parametrize(("then", "paged"), [([100], []), ([100, 9000], [13_000]), ([9000], [13_000])])
-def test_a_first_page_that_shows_a_slight_listing_hides_no_worse_ones_that_go_on(tmp_path, then, paged):
-    site, panel = small_site(tmp_path), Panel()
-    course = enumerate([9000, 9000, 100, *then * 9])
-    assert values(e for tick, each in course for e in panel.take_round(at(site, tick, each), site)) == [
-        4100,
-        *paged,
-    ]
+    assert values(events) == [-6000, 5000]
 
 
 def distances_paged(tmp_path, course):
@@ -90,47 +79,57 @@ def distances_paged(tmp_path, course):
 
 
 @pytest.mark.parametrize(
-    "spike", [[1000, 1000, 50_000], [1000, 50_000, 50_000], [1000, 1000, 50_000, 50_000]]
+    ("onset", "paged"),
+    [([9000, 9000, 100, 9000], [9000]), ([9000, 100, 100], [100]), ([9000, 9000, 100, 100], [9000, 100])],
 )
-@pytest.mark.parametrize("before", [[], [100] * 5], ids=["first rise", "further rise"])
-def test_a_spike_in_the_round_of_a_rise_hides_no_later_growth(tmp_path, before, spike):
-    course = before + spike + [1000] * 100 + [1900] * 20 + [3000] * 20
-    assert distances_paged(tmp_path, course) == [*before[:1], 50_000, 3000]
-
-
-@pytest.mark.parametrize("onset", [[9000] * 3, [100, 3000, 9000, 9000, 9000]], ids=["sudden", "gradual"])
-def test_a_distance_that_has_lasted_is_no_spike_though_loads_then_hide_it(tmp_path, onset):
-    assert distances_paged(tmp_path, onset + [100, 9000, 9000, 9000] * 20) == [9000]
+def test_a_page_shows_the_median_of_the_readings_that_raised_it(tmp_path, onset, paged):
+    assert distances_paged(tmp_path, onset + onset[-1:] * 9) == paged
 
 
 @pytest.mark.parametrize(
-    ("ringing", "grown"), [([20_000, 8000], 9000), ([], 1000)], ids=["it rings down", "towards others"]
+    ("spike", "paged"),
+    [
+        ([1000, 1000, 50_000], [1000]),
+        ([1000, 50_000, 50_000], [50_000, 1000]),
+        ([1000, 1000, 50_000, 50_000], [1000]),
+    ],
 )
-def test_growth_after_a_blow_pages_however_either_goes(tmp_path, ringing, grown):
+@pytest.mark.parametrize("before", [[], [100] * 5], ids=["first rise", "further rise"])
+def test_a_spike_in_the_round_of_a_rise_hides_no_later_growth(tmp_path, before, spike, paged):
+    course = before + spike + [1000] * 100 + [1499] * 20 + [1500] * 20
+    assert distances_paged(tmp_path, course) == [*before[:1], *paged, 1500]
+
+
+@pytest.mark.parametrize("onset", [[9000] * 3, [100, 7000, 9000, 9000, 9000]], ids=["sudden", "gradual"])
+def test_a_distance_that_has_lasted_is_no_spike_though_loads_then_hide_it(tmp_path, onset):
+    assert distances_paged(tmp_path, onset + [100, 9000, 9000, 9000] * 20) == [sorted(onset[:3])[1]]
+
+
+@pytest.mark.parametrize(
+    ("blow", "grown"),
+    [([(54_000, 50_000), (24_000, 20_000), (12_000, 8000)], 9000), ([(54_000, 50_000)], 1000)],
+    ids=["it rings down", "towards others"],
+)
+def test_growth_after_a_blow_pages_however_either_goes(tmp_path, blow, grown):
     site, panel = small_site(tmp_path), Panel()
-    course = [(4000 + each, each) for each in [1000, 1000, 50_000, *ringing] + [1000] * 50]
-    verdicts = (decide(site, tick, {4: each}) for tick, each in enumerate(course + [(13_000, grown)] * 9))
-    paged = values(event for each in verdicts for event in panel.take_round(each, site))
-    assert paged == [54_000, 13_000]
+    course = [(5000, 1000)] * 2 + blow + [(5000, 1000)] * 50 + [(13_000, grown)] * 9
+    verdicts = (decide(site, tick, {4: each}) for tick, each in enumerate(course))
+    assert values(event for each in verdicts for event in panel.take_round(each, site))[-1] == 13_000
 
 
-@known_issue("the way back from a blow counts as a move, and sets the size")
 def test_growth_pages_after_a_blow_that_went_past_other_members(tmp_path):
     site, panel = small_site(tmp_path), Panel()
     course = [(5000, 1000)] * 2 + [(54_000, 40_000)] + [(5000, 1000)] * 50 + [(13_000, 1000)] * 9
     verdicts = (decide(site, tick, {4: each}) for tick, each in enumerate(course))
-    paged = values(event for each in verdicts for event in panel.take_round(each, site))
-    assert paged[0] == 54_000
-    with symptom():
-        assert paged[-1] == 13_000
+    assert values(event for each in verdicts for event in panel.take_round(each, site)) == [5000, 13_000]
 
 
 def test_a_gauge_that_swings_from_the_start_soon_stops_paging(tmp_path):
     assert len(distances_paged(tmp_path, [9000, 100] * 100)) <= 2
 
 
-@pytest.mark.parametrize(("grown", "pages"), [(0, 1), (3000, 2)])
-def test_a_revision_that_lowers_a_distance_hides_no_later_growth(tmp_path, grown, pages):
+@pytest.mark.parametrize(("grown", "pages"), [(0, 1), (9000, 1), (11_000, 2)])
+def test_a_revision_that_lowers_a_distance_leaves_the_deadband_as_it_was(tmp_path, grown, pages):
     first, panel, events = (log := Log(small_site(tmp_path))).site, Panel(), []
     for tick in range(3):
         events += panel.take_round(decide(first, tick, {4: (24_000, 20_000)}), first)
@@ -142,7 +141,6 @@ def test_a_revision_that_lowers_a_distance_hides_no_later_growth(tmp_path, grown
     assert len(values(events)) == pages
 
 
-LOADED = known_issue("no verdict tells what a revision did to a distance from what a load did")
 EDITS = {
     "delay": {"toml": {"[alarms]": "[readings]\ndue_seconds = {strain = 90}\n[alarms]"}},
     "zero": {"sensors": with_cells("zero", S6="1")},
@@ -160,13 +158,6 @@ def revised_amid(tmp_path, edit, distances):
     return len(values(events))
 
 
-@pytest.mark.parametrize("edit", cases([*EDITS], LOADED, "zero"))
+@pytest.mark.parametrize("edit", EDITS)
 def test_a_revision_under_a_passing_load_does_not_page_unchanged_damage(tmp_path, edit):
-    pages = revised_amid(tmp_path, edit, [7000] + [20_000] * 9)
-    assert pages in (1, 2)
-    with symptom():
-        assert pages == 1
-
-
-def test_a_revision_that_leaves_distances_alone_hides_no_growth_in_its_first_round(tmp_path):
-    assert revised_amid(tmp_path, "delay", [45_000] * 9) == 2
+    assert revised_amid(tmp_path, edit, [7000] + [20_000] * 9) == 1

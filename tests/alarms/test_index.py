@@ -10,7 +10,7 @@ from typing import get_args
 import pytest
 
 from harness.web.alarms import ALARM, busy_log, mend, post, states
-from harness.web.fake import Log, indexed, served
+from harness.web.fake import Log, indexed, served, slight
 from harness.web.helpers import answered, eventually, get, http, small_site
 from oddspan.alarms.histories import VALUE_BLOCK, Histories
 from oddspan.alarms.notes import Act, encode_note
@@ -23,7 +23,7 @@ from oddspan.web import service
 @pytest.fixture
 def cluster(tmp_path):
     with served(small_site(tmp_path), tmp_path, stations=2) as cluster:
-        cluster.save(outliers=[4], times=3)
+        cluster.save(outliers=slight(4), times=3)
         yield cluster
 
 
@@ -303,7 +303,7 @@ def test_a_bad_request_saves_nothing(shared, body, status):
 def shared(tmp_path_factory):
     folder = tmp_path_factory.mktemp("shared")
     with served(small_site(folder), folder) as cluster:
-        cluster.save(outliers=[4], times=3)
+        cluster.save(outliers=slight(4), times=3)
         yield cluster
 
 

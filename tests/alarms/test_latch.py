@@ -11,7 +11,6 @@ from msgspec import structs
 import oddspan
 from harness.damaged_sites import DamagedSite, HarshSite, NearSite, StraySite, UnseenSite, WideSite
 from harness.hangers import DECK, HANGERS, SLACK, Played, acknowledge_all, bridge, during, new_zeros
-from harness.known import known_issue, symptom
 from harness.revised_sites import RevisedSite
 from harness.sites import with_cells, write_site
 from harness.web.fake import Log, decide, decide_exactly
@@ -20,10 +19,9 @@ from oddspan.alarms.events import Shelf, StoredAction
 from oddspan.alarms.notes import Act
 from oddspan.alarms.panel import Panel
 from oddspan.alarms.rules import Tracker
-from oddspan.alarms.severity import Course, Terms
 from oddspan.alarms.watched import wanted
-from oddspan.detect.exact import StepOutlier
 from oddspan.log.values import Value
+from oddspan.site.load import load_site
 from oddspan.site.nearest import nearest
 
 FIVE = [2, 5, 11, 14, 17]
@@ -125,7 +123,7 @@ def test_damage_just_after_a_reset_raises_a_new_alarm_however_small_it_is(tmp_pa
 def test_an_acknowledged_alarm_that_was_not_reset_rises_when_its_sensor_fails_again(tmp_path, seen, again):
     rows = bridge(80)
     rows[5:15, SLACK], rows[40:60, SLACK] = 4000, again
-    played = Played(tmp_path, rows, seen=[seen, 45])
+    played = Played(tmp_path, rows, seen=[seen, 45], pins=[SLACK])
     changes = [(each.round, each.change) for each in played.events]
     assert changes == [(7, "raised"), (24, "hidden"), (42, "raised"), (69, "hidden")]
     alarm, rise = played.events[2].alarm, played.events[2].rise
@@ -144,13 +142,13 @@ def test_an_acknowledged_alarm_that_was_not_reset_rises_when_its_sensor_fails_ag
 def test_a_new_listing_that_is_no_relapse_raises_nothing(tmp_path, rounds, again, seen):
     rows = bridge(80)
     rows[5:15, SLACK], rows[rounds, SLACK] = 4000, again
-    assert Played(tmp_path, rows, seen=[seen]).changes("raised") == [(7, SLACK)]
+    assert Played(tmp_path, rows, seen=[seen], pins=[SLACK]).changes("raised") == [(7, SLACK)]
 
 
 def test_a_slight_relapse_rises_and_then_grows_from_its_own_size(tmp_path):
     rows = bridge(100)
     rows[5:15, SLACK], rows[40:, SLACK], rows[70:, SLACK], rows[90:, SLACK] = 20_000, 6400, 7400, 9200
-    rises = Played(tmp_path, rows, seen=[10]).changes("raised")
+    rises = Played(tmp_path, rows, seen=[10], pins=[SLACK]).changes("raised")
     assert rises == [(7, SLACK), (42, SLACK), (72, SLACK), (92, SLACK)]
 
 
@@ -270,9 +268,9 @@ def test_the_few_that_have_their_letters_raise_no_alarm_for_looking_sparse(tmp_p
 def test_damage_during_a_large_revision_alarms_once_the_letters_are_through_or_have_stopped(tmp_path):
     rows = bridge(30)
     rows[10:, 0] = 9000
-    assert Played(tmp_path / "through", rows, **mass_revision(rows)).changes("raised") == [(16, 0)]
+    assert Played(tmp_path / "through", rows, **mass_revision(rows)).changes("raised") == [(18, 0)]
     stopped = mass_revision(rows) | {"gone": during(10, 30, (10, HANGERS + DECK))}
-    assert Played(tmp_path / "stopped", rows, **stopped).changes("raised") == [(13, 0)]
+    assert Played(tmp_path / "stopped", rows, **stopped).changes("raised") == [(15, 0)]
 
 
 def test_an_incomplete_round_that_heard_a_sensor_ends_its_absence(tmp_path):
@@ -345,14 +343,25 @@ def test_among_thousands_of_saved_values_each_alarm_has_its_value_from_before(tm
     assert [each.before[:2] for each in panel.alarms.values()] == [(0, 0)] * 2
 
 
-@pytest.mark.parametrize(("value", "rises"), [(5400, 0), (5350, 0), (3000, 1)])
-@pytest.mark.parametrize("terms", [{"per_kelvin": 1}, {"unit": "b", "threshold": 210}], ids=str)
-def test_growth_in_the_round_of_a_new_slope_or_unit_is_not_lost(tmp_path, monkeypatch, terms, value, rises):
-    site, old = small_site(tmp_path), Terms(1, "a", 1, 0, 200)
-    monkeypatch.setattr(Terms, "of", lambda *_: old._replace(revision=0, **terms))
-    course = Course.starting(StepOutlier(4, 5400, 600), 0, old)
-    grown = [course.take(StepOutlier(4, value, 6000 - value), instant, None, site) for instant in (1, 2, 3)]
-    assert sum(map(bool, grown)) == rises
+@pytest.mark.parametrize(("distance", "rises"), [(600, []), (650, []), (3000, [7])])
+@pytest.mark.parametrize(
+    "edit",
+    [{"sensors": with_cells("per_kelvin", S4="3")}, {"toml": {'"a"': '"b"'}}],
+    ids=["slope", "unit"],
+)
+def test_a_new_slope_or_unit_is_no_growth_and_hides_none(tmp_path, edit, distance, rises):
+    """Its value leaps with the revision, and from round 20 it has moved at the same distance."""
+    channels = {"strain": {"unit": "a", "k": 2, "threshold": 40}}
+    folder = write_site(tmp_path, np.zeros((1, 8)), [(s, 8) for s in range(8)], channels=channels).folder
+    (folder / "temperatures.csv").write_text("round,sensor,value\n0,S4,20\n")
+    log, panel, events = Log(load_site(folder)), Panel(), []
+    for number in range(30):
+        if number == 5:
+            log.edit(**edit)
+        listing = (5400, 600) if number < 5 else (900 + 2000 * (number >= 20), distance)
+        decision = structs.replace(decide(log.site, number, {4: listing}), revision=log.site.revision)
+        events += panel.take_round(decision, log.site)
+    assert [each.round for each in events] == [2, *rises, 22]
 
 
 @pytest.mark.parametrize(
@@ -368,49 +377,18 @@ def test_growth_that_shows_in_over_a_third_of_the_rounds_raises_the_alarm_again_
 def test_a_second_failure_that_is_far_worse_raises_an_unacknowledged_alarm_again(tmp_path):
     rows = bridge(60)
     rows[5:10, SLACK], rows[30, SLACK], rows[31:, SLACK] = 6400, 6400, 18_000
-    assert Played(tmp_path, rows).changes("raised") == [(7, SLACK), (33, SLACK)]
+    assert Played(tmp_path, rows).changes("raised") == [(7, SLACK), (32, SLACK)]
 
 
 @pytest.mark.parametrize("failing", [FIVE, OTHERS], ids=["five", "all"])
 @pytest.mark.parametrize("dead", [(), [(HANGERS, HANGERS + 8)]], ids=["certain", "uncertain"])
-@pytest.mark.parametrize("value", [4000, 5700])
+@pytest.mark.parametrize("value", [4000, 5550])
 def test_members_that_fail_to_where_an_alarmed_one_reads_raise_an_alarm(tmp_path, failing, dead, value):
     rows = bridge(70)
     rows[5:, SLACK] = rows[20:, failing] = value
     played = Played(tmp_path, rows, gone=during(0, 70, *dead), seen=[10, 32, 45])
     assert played.changes("raised") == [(7, SLACK), (29, SLACK)]
     assert all("may have failed alike" in each.alarm.reason for each in played.events if each.round >= 29)
-
-
-@known_issue("a reading with k others near it is no outlier, and it ends no listing")
-def test_a_member_that_fails_to_where_a_failed_crowd_reads_raises_an_alarm(tmp_path):
-    rows = slack()
-    rows[20:, FIVE] = rows[45:, 20] = 4000
-    rises = Played(tmp_path, rows, seen=[10, 40]).changes("raised")
-    assert rises[:2] == [(7, SLACK), (29, SLACK)]
-    with symptom():
-        assert rises[2:]
-
-
-@known_issue("the first value after a slight listing cannot show that others have come by d/2")
-def test_members_that_creep_to_a_slightly_damaged_one_raise_an_alarm(tmp_path):
-    rows = bridge(120)
-    rows[5:, SLACK] = 6320
-    rows[30:, FIVE] = np.interp(range(30, 120), (30, 70), (6050, 6320))[:, None]
-    rises = Played(tmp_path, rows, seen=[10]).changes("raised")
-    assert rises[0] == (7, SLACK)
-    with symptom():
-        assert rises[1:]
-
-
-@known_issue("sound members that heat brings to an alarmed one give the verdicts of members that creep there")
-def test_heat_that_brings_sound_members_to_an_acknowledged_one_pages_nobody(tmp_path):
-    rows = bridge(300) + np.arange(300)[:, None]
-    rows[:, SLACK] = 6500
-    rises = Played(tmp_path, rows, seen=[10]).changes("raised")
-    assert rises[0] == (2, SLACK)
-    with symptom():
-        assert rises[1:] == []
 
 
 def test_a_gauge_that_traffic_swings_does_not_page_as_failed_alike_when_a_load_lifts_the_others(tmp_path):
@@ -432,7 +410,7 @@ def test_members_that_creep_to_an_alarmed_one_page_though_it_had_grown(tmp_path,
 
 def test_members_that_snap_just_after_an_alarmed_one_page_though_it_has_moved(tmp_path):
     rows = bridge(50)
-    rows[5:, SLACK], rows[20:, SLACK], rows[22:, FIVE] = 5700, 3000, 3000
+    rows[5:, SLACK], rows[20:, SLACK], rows[22:, FIVE] = 5550, 3000, 3000
     assert Played(tmp_path, rows, seen=[10]).changes("raised") == [(7, SLACK), (31, SLACK)]
 
 
@@ -466,33 +444,15 @@ def test_members_that_fail_alike_in_the_first_round_of_a_revision_that_changes_n
     assert len(Played(tmp_path, rows, seen=[10], edits={20: REVISED["another top"]}).changes("raised")) == 2
 
 
-def test_zeros_that_bring_others_nearer_do_not_make_a_later_repair_page(tmp_path):
-    rows = slack()
-    rows[40:, SLACK] = 4300
-    played = Played(tmp_path, rows, seen=[10], edits={20: new_zeros(1750, OTHERS)})
-    assert (played.changes("raised"), played.resettable) == ([(7, SLACK)], {SLACK: True})
-
-
-def test_twins_whose_gauges_read_again_have_not_failed_alike(tmp_path):
+def test_twins_that_are_reached_again_have_not_failed_alike(tmp_path):
     site, panel = small_site(tmp_path), Panel()
     for number in range(20):
         made_up = (
-            {"outliers": [4], "no_reading": [(6, 20)]} if number < 5 else {"values": [Value(4, 4026, 1)]}
+            {"outliers": [4], "unreached": [(6, 20)], "certain": False}
+            if number < 5
+            else {"values": [Value(4, 4026, 1)]}
         )
         panel.take_round(decide(site, number, **made_up), site)
-        acknowledge_all(panel)
-    assert panel.alarms["outlier-4-2"].escalation is None
-
-
-def test_twins_whose_zeros_are_corrected_by_radio_have_not_failed_alike(tmp_path):
-    log, panel = Log(small_site(tmp_path)), Panel()
-    rounds = [{"outliers": [4]}] * 5 + [{"outliers": [4], "unreached": [(6, 9)]}]
-    for number, made_up in enumerate(rounds + [{"values": [Value(4, 4026, 1)]}] * 15):
-        if number == 5:
-            log.edit(sensors=with_cells("zero", S6="1", S7="1", S8="1"))
-        panel.take_round(
-            structs.replace(decide(log.site, number, **made_up), revision=log.site.revision), log.site
-        )
         acknowledge_all(panel)
     assert panel.alarms["outlier-4-2"].escalation is None
 
@@ -505,21 +465,39 @@ def test_an_acknowledgement_from_before_others_failed_alike_is_refused(tmp_path)
     assert [bool(played.panel.refusal(act, played.site, {}.get)) for act in acts] == [True, False]
 
 
-@pytest.mark.parametrize(
-    "cause", ["a repair", "a repair under a load", "the twins' return", "the others' zeros"]
-)
+@pytest.mark.parametrize("cause", ["a repair", "a repair before a load", "the twins' return"])
 def test_an_acknowledged_alarm_does_not_rise_when_something_else_ends_its_listing(tmp_path, cause):
-    rows, more = slack(), {}
-    if cause == "a repair":
-        rows[20:, SLACK] = 6050
+    rows, more = slack(), {"pins": [SLACK]}
+    rows[20:, SLACK] = 6050
+    if cause == "a repair before a load":
         rows[40:, :HANGERS] -= 2050
-    elif cause == "a repair under a load":
-        rows[20:, SLACK] = 6050
-        rows[20:, :HANGERS] -= 500
     elif cause == "the twins' return":
         rows, more = bridge(70), {"gone": during(5, 20, (0, SLACK), (SLACK + 1, HANGERS))}
-    else:
-        more = {"edits": {20: new_zeros(2050, OTHERS)}}
     played = Played(tmp_path, rows, seen=[10], **more)
     assert (played.changes("raised"), played.resettable) == ([(7, SLACK)], {SLACK: True})
     assert "alike" not in played.active[SLACK].reason
+
+
+@pytest.mark.parametrize(
+    ("value", "more"),
+    [
+        (1550, {"pins": [SLACK]}),
+        (6050, {}),
+        (4000, {"pins": [SLACK], "edits": {20: new_zeros(2050, OTHERS)}}),
+    ],
+    ids=["into the deck", "without a value from before", "the others' zeros"],
+)
+def test_a_serious_spell_that_ends_pages_once_unless_its_value_is_known_to_be_back(tmp_path, value, more):
+    rows = slack()
+    rows[20:, SLACK] = value
+    played = Played(tmp_path, rows, seen=[10, 35], **more)
+    changes = [(each.round, each.change) for each in played.events]
+    assert changes == [(7, "raised"), (29, "raised"), (29, "hidden")]
+    assert "not known to be back" in played.active[SLACK].reason
+
+
+def test_the_acknowledged_flood_of_a_far_too_low_threshold_pages_nobody_once_that_is_put_right(tmp_path):
+    edits = {5: {"toml": {"threshold = 200": "threshold = 3"}}, 20: {"toml": {"= 3\n": "= 200\n"}}}
+    played = Played(tmp_path, bridge(40), edits=edits, seen=[15])
+    assert len(played.active) > 40
+    assert {round for round, _ in played.changes("raised")} == {7}

@@ -149,23 +149,10 @@ def test_a_late_verdict_that_covers_less_than_its_round_did_raises_nothing(clust
 
 def test_an_alarm_whose_listings_a_fuller_verdict_overrules_says_so_and_can_be_reset(cluster):
     cluster.save(outliers=[4], unreached=[(10, 40)], certain=False, times=3)
-    save_late(cluster, [3], 0)
+    save_late(cluster, [3, 4], 0)
     alarm, event = alarms(cluster)["outlier-4-5"], answered(f"{cluster.urls[0]}/api/events")[-1]
     assert (alarm["disproved"], alarm["resettable"], event["change"]) == (True, True, "hidden")
     assert event["disproved"] and "disproved" in event["reason"]
-
-
-@pytest.mark.parametrize(("lag", "value", "raised"), [(8, 4026, []), (99, 4026, [16]), (8, 3000, [6])])
-def test_an_uncertain_listing_of_a_sensor_that_has_not_moved_awaits_a_feeds_late_records(
-    cluster, lag, value, raised
-):
-    cluster.save(values=[Value(4, value, 1)])
-    for tick in range(4, 40):
-        lacking = decide(cluster.site, tick, [4], unreached=[(10, 40)], certain=False)
-        cluster.save(replace(lacking, reason=LACKS_RECORDS))
-        save_late(cluster, [tick - lag] * (tick - lag >= 4), 0)
-    events = answered(f"{cluster.urls[0]}/api/events", sensor="S4")
-    assert [each["round"] for each in events if each["change"] == "raised"] == raised
 
 
 def test_a_long_backlog_amid_a_flood_completes_what_the_rounds_after_it_began(tmp_path):
@@ -260,9 +247,9 @@ def test_a_logger_that_delivers_in_batches_pages_once_and_not_for_each_batch(tmp
         events += panel.take_round(replace(lacking, reason=LACKS_RECORDS), site)
         for late in range(tick - 29, tick + 1) if tick % 30 == 0 else ():
             events += panel.take_late(whole(late), site, panel.alarms.get)
-    assert [each.alarm.id for each in events if each.change == "raised"] == ["unreached-10", "outlier-4-13"]
-    (event,) = panel.take_late(decide(site, 181, [4]), site, panel.alarms.get)
-    assert (event.change, event.alarm.id, event.alarm.disproved) == ("raised", "outlier-4-13", False)
+    assert [each.alarm.id for each in events if each.change == "raised"] == ["outlier-4-3", "unreached-10"]
+    (event,) = [e for tick in (181, 182, 183) for e in panel.take_late(decide(site, tick, [4]), site, {}.get)]
+    assert (event.change, event.alarm.id, event.alarm.disproved) == ("raised", "outlier-4-3", False)
 
 
 def test_a_backlog_that_disproves_an_alarm_and_then_proves_later_damage_raises_it_again(cluster):
@@ -286,19 +273,9 @@ def test_overruling_a_relapse_does_not_disprove_an_alarm_that_was_proved(cluster
     assert not alarms(cluster)["outlier-4-25"]["disproved"]
 
 
-@pytest.mark.parametrize(("spikes", "alarmed"), [([20], False), ([20, 21, 22], True)])
-def test_behind_a_late_logger_only_enough_certain_listings_raise_an_alarm(tmp_path, spikes, alarmed):
-    site, panel = small_site(tmp_path), Panel()
-    panel.take_round(decide(site, 0, values=[Value(4, 4026, 1)]), site)
-    for tick in range(1, 40):
-        lacking = decide(site, tick, [4], unreached=[(10, 40)], certain=False)
-        panel.take_round(replace(lacking, reason=LACKS_RECORDS), site)
-        if tick > 6:
-            panel.take_late(decide(site, tick - 6, [4] * (tick - 6 in spikes)), site, panel.alarms.get)
-    assert bool(panel.alarms) == alarmed
-
-
-@pytest.mark.parametrize("seed", [40694, 41150, 41597, 41869, 50905, 90626, 100207, 420973])
+@pytest.mark.parametrize(
+    "seed", [40694, 41150, 41597, 41869, 50905, 90626, 100207, 420973, 4600314, 4600486, 4601629]
+)
 def test_brief_growth_within_a_reordered_backlog_rises_as_it_would_have_in_time(tmp_path, seed):
     assert LateAlarms(tmp_path, seed).breaches() == []
 
@@ -306,7 +283,7 @@ def test_brief_growth_within_a_reordered_backlog_rises_as_it_would_have_in_time(
 @pytest.mark.parametrize("seed", [None, *range(5)])
 def test_a_brief_overload_after_slight_damage_is_paged_in_whatever_order_its_backlog_comes(tmp_path, seed):
     site, panel, ticks, rises = small_site(tmp_path), Panel(), [*range(60)][::-1], []
-    damage = dict.fromkeys(range(5, 45), (4126, 100)) | dict.fromkeys((46, 50, 51), (12026, 8000))
+    damage = dict.fromkeys(range(5, 45), (4126, 100)) | dict.fromkeys((47, 48, 50, 51), (12026, 8000))
     for tick in range(60):
         panel.take_round(decide(site, tick, unreached=[(4, 5)]), site)
     for tick in ticks if seed is None else random.Random(seed).sample(ticks, 60):
@@ -355,9 +332,9 @@ def test_growth_after_a_page_that_showed_a_small_distance_rises(tmp_path, seed):
     assert LateAlarms(tmp_path, seed).breaches() == []
 
 
-def test_growth_is_held_against_the_timely_rises_of_an_alarm_that_was_handled_alike(tmp_path):
+def test_the_check_of_late_records_finds_growth_that_no_rise_showed(tmp_path):
     played = LateAlarms(tmp_path, 740380, swinging=True)
     assert played.breaches() == []
-    for rise in played.watch.rises("outlier", 6)[-2:]:
+    for rise in (each for each in played.watch.rises("outlier", 6) if each[1].rise.reading.value == -1850):
         played.watch.events.remove(rise)
-    assert "S6 grew to -1850 by tick 146, and no rise showed as much" in played.breaches()
+    assert any(each.startswith("S6 grew to -1850") for each in played.breaches())

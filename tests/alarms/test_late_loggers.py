@@ -7,12 +7,12 @@ from msgspec.structs import replace
 
 from harness.hangers import acknowledge_all, new_zeros, reset
 from harness.sites import random_site
-from harness.web.fake import Log, decide, decide_exactly, save_findings
+from harness.web.fake import Log, decide, decide_exactly, save_findings, slight
 from harness.web.helpers import small_site
 from oddspan.alarms.events import Shelf
 from oddspan.alarms.notes import Act, encode_note
 from oddspan.alarms.panel import Panel
-from oddspan.log.decision import LACKS_RECORDS, Decision, ranges
+from oddspan.log.decision import LACKS_RECORDS, PEAKS, Decision, ranges
 from oddspan.log.values import Value
 
 
@@ -59,9 +59,12 @@ def test_a_backlog_from_before_a_new_zero_is_no_growth_unless_it_grew(tmp_path):
             fed.log.edit(**new_zeros(300, [4]))
         listed = {4: (4026 - 3000 * (tick >= 20), 100)} if not 3 <= tick < 20 else {}
         fed.round(tick, listed, unreached=[] if listed else [(4, 5)])
-    for tick in range(3, 20):
-        fed.late(tick, {4: (4900, 974) if tick >= 17 else (4026, 100)})
-    assert fed.rises == [(2, 4026), (22, 4900)]
+    for tick in range(3, 17):
+        fed.late(tick, {4: (4026, 100)})
+    assert fed.rises == [(2, 4026)]
+    for tick in range(17, 20):
+        fed.late(tick, {4: (4900, 974)})
+    assert fed.rises[-1] == (22, 4900)
 
 
 @pytest.mark.parametrize("values", [[], [Value(4, 4026, 1)]], ids=["unwatched", "watched"])
@@ -71,7 +74,7 @@ def test_a_sensor_that_leaps_does_not_wait_for_its_twins_late_logger(tmp_path, v
     for tick in range(80):
         if tick == revised:
             fed.log.edit(**new_zeros(1, [0]))
-        load = fed.first.channels[0].threshold_steps * (50 <= tick < 56)
+        load = (fed.first.channels[0].threshold_steps - 1) * (50 <= tick < 56)
         listing = (9000, 5000) if tick == 60 or tick >= 70 else (4026 + load, 1632)
         fed.round(tick, {4: listing}, unreached=[(10, 40)], certain=False)
         if tick >= 40:
@@ -82,30 +85,30 @@ def test_a_sensor_that_leaps_does_not_wait_for_its_twins_late_logger(tmp_path, v
 def test_a_lorry_does_not_raise_a_mended_sensors_alarm_while_its_twins_logger_is_late(tmp_path):
     fed = Fed(tmp_path)
     for tick in range(90):
-        fed.round(tick, {4: (9000, 5000)} if tick == 50 else [4], unreached=[(10, 40)], certain=False)
+        fed.round(tick, {4: (9000, 5000)} if tick == 50 else slight(4), unreached=[(10, 40)], certain=False)
         if tick >= 20:
-            fed.late(tick - 20, [4] * (tick < 25))
+            fed.late(tick - 20, slight(4) if tick < 25 else {})
     assert fed.rises == [(2, 4026)]
 
 
-@pytest.mark.parametrize(("dies", "paged"), [(40, 62), (50, 80)], ids=["before", "just then"])
-def test_a_disproved_alarm_does_not_wait_for_ever_for_a_dead_logger(tmp_path, dies, paged):
-    fed, sound = Fed(tmp_path), [Value(4, 4026, 1)]
+@pytest.mark.parametrize(("moved", "paged"), [(39, []), (40, [(52, 4066)])])
+def test_a_disproved_alarm_rises_once_its_sensor_has_moved_though_a_logger_is_dead(tmp_path, moved, paged):
+    fed = Fed(tmp_path)
     for tick in range(100):
-        is_listed, gone = 1 <= tick < 20 or tick >= 50, [(10, 40)] * (1 <= tick < 20 or tick >= dies)
-        fed.round(tick, [4] * is_listed, unreached=gone, certain=False, values=sound * (not is_listed))
+        listed = {4: (4026 + moved * (tick >= 50), 1632)} if 1 <= tick < 20 or tick >= 50 else {}
+        fed.round(tick, listed, unreached=[(10, 40)] * bool(listed), certain=False)
         for late in range(1, 20) if tick == 19 else ():
-            fed.late(late, values=sound)
-    assert fed.rises == [(13, 4026), (paged, 4026)]
+            fed.late(late)
+    assert fed.rises == [(3, 4026), *paged]
 
 
 def test_one_loggers_second_records_do_not_raise_anothers_damage_that_was_reset(tmp_path):
     fed = Fed(tmp_path)
     for tick in range(20):
-        fed.round(tick, [4] * (tick < 3))
+        fed.round(tick, slight(4) if tick < 3 else {})
     reset(fed.panel, fed.first, "outlier-4-2")
     for tick in range(3):
-        fed.late(tick, [4], rivals=[(30, 40)])
+        fed.late(tick, slight(4), rivals=[(30, 40)])
     assert fed.rises == [(2, 4026)]
 
 
@@ -121,9 +124,9 @@ def test_damage_in_second_records_alarms_though_their_verdicts_lack_other_logger
 def test_a_second_failure_pages_though_a_clock_was_set_back_into_the_first(tmp_path):
     fed = Fed(tmp_path)
     for tick in range(35):
-        fed.round(tick, [4] * (tick < 18))
+        fed.round(tick, slight(4) if tick < 18 else {})
     for tick in range(8, 30):
-        fed.late(tick, [4] * (tick >= 12), rivals=[(0, 40)])
+        fed.late(tick, slight(4) if tick >= 12 else {}, rivals=[(0, 40)])
     assert fed.rises == [(2, 4026), (34, 4026)]
 
 
@@ -198,6 +201,15 @@ def test_a_sensor_is_beyond_its_limit_if_its_last_second_record_is(tmp_path, fir
     assert (incident.now, incident.latest.value) == (({"high": [(0, 1)]}, 950) if is_beyond else ({}, 600))
 
 
+def test_a_peak_raises_its_alarm_but_is_not_beyond_once_later_rounds_are_within(tmp_path):
+    site, panel = with_limits(tmp_path, high_high=900).site, Panel()
+    for tick in range(8):
+        panel.take_round(verdict(site, tick, 600), site)
+    peak = replace(verdict(site, 5, 950, [(1, 20)]), rivals=[(0, 1)], reason=PEAKS)
+    assert [each.change for each in panel.take_late(peak, site, {}.get)] == ["raised"]
+    assert [each.now for each in panel.tracker.limits.incidents.values()] == [{}]
+
+
 def test_an_outliers_latest_value_follows_the_second_records_that_list_it(tmp_path):
     fed = Fed(tmp_path)
     for tick in range(30):
@@ -247,7 +259,7 @@ def test_a_shelf_from_an_earlier_releases_checkpoint_counts_once_it_has_run_out(
 
 @pytest.mark.parametrize("alarm", ["outlier-0-2", "limit-2"])
 def test_a_second_failure_pages_after_a_shelf_has_run_out(tmp_path, alarm):
-    log = with_limits(tmp_path, threshold=50)
+    log = with_limits(tmp_path, threshold=200)
     for tick in range(60):
         log.save(verdict(log.site, tick, 900 if tick % 25 < 5 else 600))
         if tick == 3:

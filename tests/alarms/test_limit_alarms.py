@@ -329,10 +329,10 @@ def values_paged(bridge, course):
     return [each.rise.excursion.sample.value for each in bridge.events if each.change == "raised"]
 
 
-def test_a_blow_that_rings_down_beyond_a_limit_hides_no_growth_and_like_spikes_page_once(bridge):
+def test_a_blow_that_rings_down_beyond_a_limit_hides_no_growth_and_like_spikes_page_no_more(bridge):
     blow = [50_000, 20_000, 8000, 3000] + [110] * 12
     assert values_paged(bridge, [110] * 15 + blow + [900] * 20) == [110, 50_000, 900]
-    assert values_paged(bridge, ([50_000] + [900] * 12) * 4)[3:] == [50_000]
+    assert values_paged(bridge, ([50_000] + [900] * 12) * 4)[3:] == []
 
 
 @pytest.mark.parametrize("cycle", [[900, 110], [900] * 3 + [110] * 2, [900] * 3 + [110] * 12])

@@ -14,7 +14,7 @@ from oddspan.alarms.panel import Panel
 from oddspan.alarms.rules import Tracker
 
 SENSORS = 20
-CHANNELS = {"outlier": {"k": 3, "threshold": 50}, "limit": {"high": 90}}
+CHANNELS = {"outlier": {"k": 3, "threshold": 60}, "limit": {"high": 90}}
 
 
 def log_for(kind, folder):

@@ -29,7 +29,9 @@ def test_no_round_raises_an_id_that_a_page_has_already_brought_into_the_log(tmp_
             steps = [200 * (each == sensor and round >= 27) for each in range(SENSORS)]
             unreached = [(sensor + 10, sensor + 11)] * (round >= 20)
             events += panel.take_round(decide_exactly(site, round, steps, unreached), site)
-        return {each.alarm.id: each.rise for each in events if each.change == "raised"}
+        return {
+            each.alarm.id: each.rise for each in events if each.change == "raised" and not each.rise.escalated
+        }
 
     paged, panel = rises(Panel(), range(30), 5)[name], Panel()
     panel.adopt(paged, site)

@@ -71,7 +71,7 @@ def test_another_sensors_new_zero_hides_no_growth(cluster):
         if number == 20:
             cluster.edit(sensors=with_cells("zero", S6="0.1"))
         cluster.save(outliers={4: (1000 - 8 * number, 160 + 8 * number)})
-    assert [(event["round"], event["severity"]) for event in events(cluster)] == [(2, 3), (26, 4)]
+    assert [(event["round"], event["severity"]) for event in events(cluster)] == [(2, 3), (23, 4)]
 
 
 def test_a_revision_has_its_author_and_lists_the_alarms_that_it_ended(cluster, tmp_path):

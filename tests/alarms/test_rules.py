@@ -76,25 +76,24 @@ def test_an_outlier_that_gets_much_worse_is_raised_again_each_time_with_a_higher
     assert severities(site, rounds) == {2: 3, 7: 5, 12: 7}
 
 
-def test_a_slow_crack_is_raised_again_at_each_doubling(site):
+def test_a_slow_crack_is_raised_again_each_time_that_it_leaves_its_deadband(site):
     rounds = [hanger(-number, 200 + number) for number in range(1000)]
-    assert list(severities(site, rounds).values()) == [3, 4, 5]
+    assert severities(site, rounds) == {2: 3, 163: 4, 345: 4, 618: 5}
 
 
 def test_a_hanger_that_drops_to_near_the_decks_readings_is_raised_again_though_its_distance_is_the_same(site):
-    assert severities(site, [hanger(5000, 160)] * 5 + [hanger(2000, 160)] * 5) == {2: 3, 7: 7}
+    assert severities(site, [hanger(5000, 160)] * 5 + [hanger(2000, 160)] * 5) == {2: 3, 7: 3}
 
 
-def test_temperature_a_spike_and_a_recovery_raise_nothing_again(site):
-    warming = [hanger(5000 + 8 * number, 160) for number in range(500)]
+def test_a_spike_and_a_drift_within_the_deadband_raise_nothing_again(site):
+    warming = [hanger(5000 + number, 160) for number in range(160)]
     spike = [hanger(5000, 160)] * 5 + [hanger(4000, 1160)] * 2 + [hanger(5000, 160)] * 5
-    healing = [hanger(4000 + 5 * number, 1160 - 5 * number) for number in range(200)]
-    assert [list(severities(site, rounds)) for rounds in (warming, spike, healing)] == [[2]] * 3
+    assert [list(severities(site, rounds)) for rounds in (warming, spike)] == [[2]] * 2
 
 
 def test_a_slow_loss_that_began_at_the_threshold_is_raised_again_once_it_has_grown_by_four(site):
     rounds = [hanger(-number, 40 + number) for number in range(400)]
-    assert severities(site, rounds) == {2: 1, 164: 3, 370: 4}
+    assert severities(site, rounds) == {2: 1, 163: 3, 324: 4}
 
 
 def test_a_channel_with_too_few_readings_does_not_hold_its_neighbours_timer(site):

@@ -98,7 +98,7 @@ def test_a_start_without_a_snapshot_judges_only_the_rounds_since_the_last_checkp
         http.post(f"{url}/api/works", json={"sensors": ["S5"], "seconds": 86_400}).raise_for_status()
         busy_log(cluster, 1, 200)
         truth, history = [answered(f"{url}/api/{path}") for path in paths], get(f"{url}/api/sensor?name=S4")
-        eventually(lambda: any(f.checkpoint and f.end.rounds > 153 for f in cluster.notes_of(Findings)))
+        eventually(lambda: any(f.state and f.end.rounds > 153 for f in cluster.notes_of(Findings)))
         cluster.stop(0)
         shutil.rmtree(cluster.options[0].folder)
         monkeypatch.setattr(Panel, "take_round", lambda *all: judged.append(all[1].round) or take(*all))
@@ -116,7 +116,7 @@ def test_a_standing_flood_leaves_a_start_without_a_snapshot_little_to_judge(tmp_
     log, flood = Log(small_site(tmp_path, 500)), range(500)
     log.save(outliers=flood, top=[], times=210)
     save_findings(log).close()
-    checkpoint = max(each.end.rounds if each.checkpoint else 0 for each in log.notes_of(Findings))
+    checkpoint = max(each.end.rounds if each.state else 0 for each in log.notes_of(Findings))
     listings = len(flood) * (log.tip.rounds - checkpoint)
     with symptom():
         assert listings <= 100_000  # So many take a few seconds.

@@ -10,7 +10,7 @@ import pytest
 from harness.sites import with_cells
 from harness.web import pagers, receiver
 from harness.web.alarms import ALARM, busy_log, history_to_lend, post, withheld
-from harness.web.fake import Cluster, Log, decide, indexed, served
+from harness.web.fake import Cluster, Log, decide, indexed, served, slight
 from harness.web.helpers import answered, eventually, get, http, small_site, with_sensor
 from harness.web.receiver import changes, handled
 from oddspan.alarms.findings import Started
@@ -31,7 +31,7 @@ def noted(cluster):
 
 def test_the_webhook_tells_each_change_once_in_order_when_nothing_fails(tmp_path, hook):
     with served(small_site(tmp_path), tmp_path, stations=2, webhook=hook.url) as cluster:
-        cluster.save(outliers=[4], times=3)
+        cluster.save(outliers=slight(4), times=3)
         post(cluster.urls[1], "acknowledge", comment="seen")
         post(cluster.urls[0], "shelve", seconds=360)
         cluster.save(unreached=[(10, 30)], times=12)

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from harness.feeds import THRESHOLD, K, append, readings, wired_site
-from harness.known import known_issue, symptom
+from oddspan.alarms.panel import Panel
 from oddspan.feed import cells
 from oddspan.feed.judge import CentralJudge
 from oddspan.port.messages import StationToGateway
@@ -113,8 +113,7 @@ def test_neither_a_failed_gauge_nor_one_that_is_not_due_holds_a_round_up(begin, 
     assert [(each.unreached, each.no_reading) for each in bench.verdicts(1)] == [([], [(6, 8)])] * 3
 
 
-@known_issue("a reading is compared only with those of its own round")
-def test_a_damaged_gauge_is_listed_though_slow_gauges_report_in_turn(begin, path):
+def test_a_damaged_gauge_alarms_though_a_feed_s_slow_gauges_report_in_turn(begin, path):
     bench, logger = begin(more="[readings]\ndue_seconds = {strain = 120}")
     append(path, LONG)
     for record in range(16):
@@ -123,8 +122,9 @@ def test_a_damaged_gauge_is_listed_though_slow_gauges_report_in_turn(begin, path
         bench.run(30)
     verdicts = bench.verdicts()
     assert sum(each.covered for each in verdicts) == 32
-    with symptom():
-        assert {each.sensor for verdict in verdicts for each in verdict.channels[0].threshold} == {3}
+    panel, rounds = Panel(), (each.numbered(number) for number, each in enumerate(verdicts))
+    events = [event for each in rounds for event in panel.take_round(each, bench.history.site)]
+    assert [each.alarm.id for each in events] == ["outlier-3-11"]
 
 
 def test_a_long_standstill_costs_no_records_and_what_lies_before_it_is_late(begin, path):

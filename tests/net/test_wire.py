@@ -12,14 +12,10 @@ from harness import wire
 from oddspan.net.admission import PROTOCOL_VERSION
 
 RECORDS = {int(path.stem): json.loads(path.read_text()) for path in wire.RECORDS.glob("*.json")}
-_MOVES = "gaps_ms", "clock_ms", "leap", "behind_ms", "lag", "newly_booked"
-DROPPED = {
-    (2, "checkpoint"): [
-        ("panel", "newly_shelved"),
-        *(("panel", "tracker", "schedule", each) for each in _MOVES),
-    ]
-}
+DROPPED = {}
 """By version and message, the fields that the next version has dropped on purpose."""
+ONLY_READ = {(2, "checkpoint")}
+"""The next version reads these, but saves its own in a field that this one does not know."""
 
 
 @pytest.mark.parametrize("part", ["shapes", "coded"])
@@ -34,7 +30,7 @@ def test_the_messages_of_this_version_and_the_one_before_are_understood(version)
     for name, messages in recorded["messages"].items():
         assert all(msgspec.msgpack.decode(bytes.fromhex(each), type=wire.KINDS[name]) for each in messages)
         old = reduce(wire.without, DROPPED.get((version, name), ()), recorded["shapes"][name])
-        assert wire.extends(shapes[name], old), name
+        assert (version, name) in ONLY_READ or wire.extends(shapes[name], old), name
     coded = {name: bytes.fromhex(body) for name, body in recorded["coded"].items()}
     assert wire.recoded(coded)["round"] == coded["round"]
 

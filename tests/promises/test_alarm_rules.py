@@ -219,10 +219,11 @@ def test_a_late_verdict_on_a_sensor_excuses_no_fault_of_its_own_alarm(record, la
 
 
 @pytest.mark.parametrize(
-    ("alarm", "number", "is_joined"), [("outlier-1-12", 39, True), ("outlier-0-7", 24, False)]
+    ("alarm", "number", "may_rise"),
+    [("outlier-1-12", 39, True), ("outlier-0-7", 24, True), ("outlier-0-7", 25, False)],
 )
-def test_an_unlisted_alarm_may_rise_again_only_if_others_have_joined_it(record, alarm, number, is_joined):
+def test_an_unlisted_alarm_may_rise_again_only_as_a_serious_spell_ends(record, alarm, number, may_rise):
     events = sorted(
         also(alarm, number, "raised")(also(alarm, 13, "acknowledged")(record[3])), key=lambda e: e["round"]
     )
-    assert (number in episodes(history_of(record, events), record[0])[0][alarm].escalations) == is_joined
+    assert (number in episodes(history_of(record, events), record[0])[0][alarm].escalations) == may_rise

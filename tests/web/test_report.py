@@ -222,7 +222,7 @@ def test_an_alarm_has_its_trend_its_neighbours_and_its_comments_as_text(cluster,
     for words in (
         "S10 strain Severity 2",
         "Still active",
-        "Raised on 2027-03-02 08:41:00 at 599.8 microstrain",
+        "Raised on 2027-03-02 08:41:00 at 599.9 microstrain",
     ):
         expect(case).to_contain_text(words)
     expect(case.locator(".remark")).to_have_text(f"2027-03-02 08:59:30 Acknowledged by day shift: {MARKUP}")

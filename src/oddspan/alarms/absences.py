@@ -86,6 +86,11 @@ def count(
     ]
 
 
+def absence_severity(sensors: int) -> int:
+    """1 for up to nine sensors, and one more for each power of ten."""
+    return len(str(sensors))
+
+
 def empty_weight(empty_rounds: int, site: Site) -> int:
     """For how many rounds a lacking reading counts, in the last of so many without any reading.
 

@@ -13,7 +13,7 @@ from typing import Final, Literal, NamedTuple
 from msgspec import Struct, field
 
 from oddspan.alarms.stretches import common, is_among, joined, put_in, union, value_at, without
-from oddspan.log.decision import Decision, Ranges
+from oddspan.log.decision import PEAKS, Decision, Ranges
 from oddspan.site.model import Site, ranges_of
 
 _MOST_RANGES: Final = 16_384
@@ -75,9 +75,9 @@ class Chronology(Struct, omit_defaults=True):
     """The instants that have had a rival. Their neighbours may get one too, as a clock was set back."""
     forgotten: Ranges = field(default_factory=list)
 
-    def take(self, decision: Decision, site: Site, late: bool) -> "Placement":
-        own, instant = Covered.by(decision, site), self._place(decision, site, late)
-        earlier = value_at(instant, self.spans)
+    def take(self, decision: Decision, site: Site, instant: int, late: bool) -> "Placement":
+        """`instant` is its `place`."""
+        own, earlier = Covered.by(decision, site), value_at(instant, self.spans)
         if earlier is None and is_among(instant, self.forgotten):
             earlier = Covered(own.clock, [], [], [])
         both = earlier and Covered(earlier.clock, *map(union, earlier[1:], own[1:]))
@@ -89,6 +89,8 @@ class Chronology(Struct, omit_defaults=True):
         self.size += sum(each[2].size for each in around)
         while self.size > _MOST_RANGES and len(self.spans) > _LEAST_SPANS:
             self.size -= self._coarsen() or self._forget()
+        if decision.reason == PEAKS:
+            return Placement(instant, late, own, earlier, decision.rivals, [], self)
         near = [(instant - site.alarms.off_rounds, instant + site.alarms.off_rounds)]
         set_back = [] if common(near, self.rivalled) else decision.rivals
         if is_rival := earlier is not None and (bool(decision.rivals) or own.rivals(earlier)):
@@ -100,7 +102,7 @@ class Chronology(Struct, omit_defaults=True):
 
     def has_met(self, late: Decision, site: Site) -> bool:
         """Whether it has had any verdict on that one's instant."""
-        instant = self._place(late, site, True)
+        instant = self.place(late, site, True)
         return value_at(instant, self.spans) is not None or is_among(instant, self.forgotten)
 
     def _rounds_until(self, decision: Decision, site: Site) -> int | None:
@@ -116,6 +118,13 @@ class Chronology(Struct, omit_defaults=True):
     def after(self, instant: int) -> Iterator[tuple[int, int, Covered]]:
         for first, stop, covered in self.spans[self._index(instant + 1) :]:
             yield max(first, instant + 1), stop, covered
+
+    def covering(self, sensor: int, first: int, stop: int, aspect: Aspect) -> Iterator[tuple[int, int]]:
+        """Those of these instants at which it knows that the sensor was covered."""
+        for index in range(self._index(first), min(self._index(stop - 1) + 1, len(self.spans))):
+            start, end, covered = self.spans[index]
+            if max(start, first) < min(end, stop) and is_among(sensor, covered.of(aspect)):
+                yield max(start, first), min(end, stop)
 
     def gaps(self, sensors: tuple[int, int], first: int, stop: int, aspect: Aspect) -> Ranges:
         """Those of these instants at which it does not know that they were all covered."""
@@ -151,7 +160,8 @@ class Chronology(Struct, omit_defaults=True):
         """Of the first span that has this instant, or comes after it."""
         return bisect(self.spans, instant, key=lambda span: span[1])
 
-    def _place(self, decision: Decision, site: Site, late: bool) -> int:
+    def place(self, decision: Decision, site: Site, late: bool) -> int:
+        """The verdict's instant. Ask only once for a round."""
         assert self.newest is not None
         offset, tick = self.offsets.pop(decision.clock, None), decision.tick
         gap = self._rounds_until(decision, site)
@@ -183,6 +193,16 @@ class Placement(NamedTuple):
     set_back: Ranges
     """Those whose second readings begin here. What had ended before has no part in their next spell."""
     chronology: Chronology
+
+    @property
+    def is_last(self) -> bool:
+        """No other verdict has its instant, or a later one."""
+        return self.earlier is None and self.chronology.spans[-1][1] == self.instant + 1
+
+    @property
+    def is_fuller(self) -> bool:
+        """It has every reading that the other verdicts on its instant have had."""
+        return self.earlier is None or not without(self.earlier.read, self.own.read)
 
     def news(self, listed: Ranges, aspect: Aspect) -> Ranges:
         """Those whose readings no other verdict has had. So a reading counts once."""

@@ -8,7 +8,7 @@ from typing import Final
 from msgspec.structs import replace
 
 from oddspan.alarms.events import Rise
-from oddspan.alarms.overshoots import WIDER
+from oddspan.alarms.growth import WIDER
 from oddspan.alarms.stretches import common, is_among, without
 from oddspan.errors import DecodeError, UserError
 from oddspan.log.decision import Decision, members, ranges

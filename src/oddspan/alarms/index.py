@@ -6,7 +6,8 @@ delays up to date. If that differs from them, as when a round was given up, the 
 """
 
 import sys
-from collections.abc import Callable
+import zlib
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Final, Protocol
 
@@ -27,11 +28,14 @@ from oddspan.api.backend import Wanted
 from oddspan.log.decision import Decision
 from oddspan.log.record import LogRecord, Note
 from oddspan.site.history import History
+from oddspan.site.model import Site
 
 CHECKPOINT_ROUNDS: Final = 2880
 """A start without a snapshot judges up to so many rounds. Fewer make the log grow faster."""
 
-_VERSION: Final = 41
+_VERSION: Final = 45
+_RECALLED_DELAYS: Final = 8
+"""So many times `on_rounds` before an earlier release's checkpoint show how far its counts had got."""
 _NOTES_AT_ONCE: Final = 2048
 _FILED_AT_ONCE: Final = 64
 """Rounds of the histories. A question about alarms waits for one such batch."""
@@ -58,7 +62,7 @@ class AlarmIndex(Episodes):
         db, progress = snapshot.load(path), IndexProgress(_basis(known))
         if db.execute("PRAGMA user_version").fetchone() == (_VERSION,):
             (body,) = db.execute("SELECT body FROM progress").fetchone()
-            progress = msgspec.msgpack.decode(body, type=IndexProgress)
+            progress = msgspec.msgpack.decode(zlib.decompress(body), type=IndexProgress)
         else:
             db.close()
             db = snapshot.load(None)
@@ -74,7 +78,8 @@ class AlarmIndex(Episodes):
         """Until the log has them. They are filed at once, as an earlier release has served them already."""
 
     def save(self, path: Path) -> None:
-        self._db.execute("REPLACE INTO progress VALUES (0, ?)", (msgspec.msgpack.encode(self.progress),))
+        body = zlib.compress(msgspec.msgpack.encode(self.progress), 1)
+        self._db.execute("REPLACE INTO progress VALUES (0, ?)", (body,))
         snapshot.save(self._db, path)
 
     def close(self) -> None:
@@ -97,7 +102,7 @@ class AlarmIndex(Episodes):
 
     def advance(self, log: ReadableLog, rounds: int, notes: int) -> None:
         """Takes one batch, on the way to the moment at which the log had so many rounds and notes."""
-        self._history, filed = self._read_history(), self.progress.filed
+        self._log, self._history, filed = log, self._read_history(), self.progress.filed
         if _basis(self._history) != self.progress.basis:
             raise Untrusted("it was made before the log had its revision 0")
         self._read_notes(log, notes)
@@ -154,7 +159,7 @@ class AlarmIndex(Episodes):
     def _findings(self, checkpoint: bool) -> Findings:
         found = [msgspec.Raw(msgspec.msgpack.encode(each.finding)) for each in self.progress.unsaved]
         memory = self.memory.checkpoint() if checkpoint else None
-        return Findings(self.progress.filed.mark, self.memory.mark, found, memory, keeps_counts=checkpoint)
+        return Findings(self.progress.filed.mark, self.memory.mark, found, state=memory)
 
     def _file(self, findings: Findings) -> None:
         self._ledger.take(findings)
@@ -171,7 +176,7 @@ class AlarmIndex(Episodes):
             findings = self._ledger.take_note(note)
             if filed.blocked:
                 break
-            if findings and filed.checkpoint == (findings.end, findings.checkpoint):
+            if findings and filed.checkpoint == (findings.end, findings.state):
                 self.progress.overruled = False
             if findings and self.converted:
                 if findings.end != self.converted.end:
@@ -208,6 +213,17 @@ class AlarmIndex(Episodes):
         )
         progress.unsaved, progress.began = [], progress.memory.mark
         self._recall_shelves()
+        if not progress.filed.has_marks:
+            last = range(self.taken[0])[
+                -self.site.alarms.off_rounds - _RECALLED_DELAYS * self.site.alarms.on_rounds :
+            ]
+            self.tracker.recall(self.memory.panel.alarms.values(), [*self._rounds(last)], self.site)
+
+    def _rounds(self, numbers: range) -> Iterator[tuple[Decision, Site]]:
+        while numbers:
+            for entry in first_rounds(self._log, numbers):
+                decision, numbers = Decision.decode(entry.body, explained=False), numbers[1:]
+                yield decision, self._history.sites[decision.revision]
 
     def _judge(self, log: ReadableLog, rounds: int, notes: int) -> None:
         mark = self.memory.mark
@@ -266,9 +282,15 @@ class AlarmIndex(Episodes):
         return [rise for rise in rises if not self.has_alarm(str(rise.alarm))]
 
     def _unpaged(self, own: Panel, saved: Panel) -> dict[str, Rise]:
-        """The saved alarms that it has seen worsen since they last rose or were seen to, under any id."""
+        """The saved alarms that it has seen fail again since they last rose or were seen to, under any id.
+
+        Whether an alarm had grown enough to page was for the other rules to say. So an upgrade pages no
+        damage that has only stayed as it was.
+        """
         unpaged, latches = dict[str, Rise](), own.tracker.latches.items()
-        for found, place in ((own.alarms[name], each.worsened) for name, each in latches if each.worsened):
+        for found, place in (
+            (own.alarms[name], e.relapsed) for name, e in latches if e.worsened and e.relapsed
+        ):
             for alarm in saved.active_like(found):
                 last = self.last_event(alarm.id, sys.maxsize, "raised", "acknowledged", "shelved")
                 if last is None or not place.is_after(last):

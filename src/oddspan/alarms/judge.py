@@ -170,7 +170,8 @@ class AlarmJudge:
         if late.status == "refused" or tracker.has_met(late, site):
             return
         if round := round_beside(log, late, self._memory.mark.rounds):
-            tracker.chronology.take(round, self._history.sites[round.revision], late=True)
+            then = self._history.sites[round.revision]
+            tracker.chronology.take(round, then, tracker.chronology.place(round, then, True), True)
 
     def _go_past(self, finding: Finding, rounds: int = 0, notes: int = 0) -> None:
         before = self._memory.mark

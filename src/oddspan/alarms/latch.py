@@ -20,7 +20,7 @@ from typing import Final, NamedTuple
 
 from msgspec import Struct
 
-from oddspan.alarms.events import AlarmId, StoredEvent
+from oddspan.alarms.events import AlarmId, Rise, StoredEvent
 from oddspan.site.model import Site
 
 
@@ -38,6 +38,23 @@ class Observation(NamedTuple):
     """Rule 2, in words."""
     lasts: bool = False
     """One of its sensors has yet to be seen without the condition for `off_rounds`."""
+
+
+class LatchNews(NamedTuple):
+    """What one verdict does to the alarms of a latched kind."""
+
+    rises: list[Rise]
+    relapsed: list[AlarmId]
+    """A new spell has begun, whether or not that raises them."""
+    unseen: list[AlarmId]
+    """They would have risen again, had an operator set them aside."""
+    confirmed: list[AlarmId]
+    disproved: list[AlarmId]
+    findings: dict[AlarmId, Observation]
+
+    @classmethod
+    def empty(cls) -> "LatchNews":
+        return cls([], [], [], [], [], {})
 
 
 class OperatorState(NamedTuple):
@@ -93,13 +110,15 @@ class Latch(Struct, array_like=True):
     absent_rounds: int = 0
     present_note: int | None = None
     worsened: LogPlace | None = None
-    """Where it last rose again, or relapsed."""
+    """Where it last rose again, or would have if it had been set aside."""
     counted: int | None = None
     """The instant of the last of its `absent_rounds`, which several verdicts may share."""
     revision: int | None = None
     """Under which its condition was last shown."""
     gone_with: int | None = None
     """The revision with which that stopped."""
+    relapsed: LogPlace | None = None
+    """Where it last did, or got a further sensor."""
 
     @property
     def resettable(self) -> bool:

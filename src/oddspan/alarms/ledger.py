@@ -72,6 +72,8 @@ class Filed(Struct):
     delivered: int | None = None
     by_majority: dict[str, bool] = field(default_factory=dict)
     """As in each station's last start."""
+    has_marks: bool = False
+    """The checkpoint is no earlier release's. Those count only until there is such a one."""
 
 
 class FindingTables:
@@ -112,7 +114,9 @@ class FindingTables:
             number += self._file(_FINDING.decode(body), number + 1)
         filed.sequence += SPACING * (findings.end.events - number)
         filed.mark = findings.end
-        if findings.checkpoint and not self._lacks_counts(findings):
+        if findings.state:
+            filed.checkpoint, filed.has_marks = (findings.end, findings.state), True
+        elif findings.checkpoint and not (filed.has_marks or self._lacks_counts(findings)):
             filed.checkpoint = findings.end, findings.checkpoint
         if findings.sequence is not None:
             filed.sequence, filed.numbered = findings.sequence, findings.delivered is not None

@@ -3,7 +3,7 @@
 Each sensor has a track for each limit and one for them all, and an alarm only groups them.
 
 1. A sensor is *due* after `on_rounds` beyond `low` or `high`, and at once beyond `low_low` or `high_high`. It
-   is due again in each new spell, and when it has become much worse by `severity.py`.
+   is due again in each new spell, and when it has gone much further by `growth.py`.
 2. A channel's due sensors share one alarm, which they raise again. Only the relapse of an alarm that nobody
    has acknowledged is silent.
 3. They wait for that until `off_rounds` after its last raising, unless they pass `low_low` or `high_high` for
@@ -19,18 +19,19 @@ from typing import NamedTuple
 import numpy as np
 from msgspec import Struct, field
 
+from oddspan.alarms.absences import absence_severity
 from oddspan.alarms.chronology import Placement
 from oddspan.alarms.events import GROUP, AlarmId, Rise, StoredAlarm, StoredExcursion, StoredSample
-from oddspan.alarms.latch import Condition, Observation, OperatorState
-from oddspan.alarms.overshoots import WIDER, WIDER_THAN, ByLimit, Overshoots, Shown, by_gravity, gravest
-from oddspan.alarms.severity import absence_severity
+from oddspan.alarms.growth import WIDER, WIDER_THAN, Growth, Shown, by_gravity, gravest
+from oddspan.alarms.latch import Condition, LatchNews, Observation, OperatorState
 from oddspan.alarms.stretches import common, is_among, marked, sensors_of, union, without
 from oddspan.alarms.tracks import PRESENT, Delays, Presence, Tracks
 from oddspan.detect.limits import FURTHEST, LIMIT_NAMES, LimitName
-from oddspan.log.decision import Decision, Ranges, members
+from oddspan.log.decision import PEAKS, Decision, Ranges, members
 from oddspan.log.values import values_of
 from oddspan.site.model import Site, ranges_of
 
+ByLimit = dict[LimitName, Ranges]
 Counts = dict[LimitName, list[tuple[int, int, int]]]
 """For each limit, a number for stretches of sensors."""
 
@@ -41,7 +42,7 @@ class Due(NamedTuple):
     channel: str
     sensors: ByLimit
     worse: Ranges
-    """Those that are due for having become much worse."""
+    """Those that have gone further, to where no page has shown them."""
     values: list[Shown]
     """Those that came, the gravest first."""
     revision: int
@@ -111,12 +112,6 @@ class Incident(Struct, array_like=True):
         return Rise(self.alarm, self.sensors, None, severity, is_again, self.revision, excursion=excursion)
 
 
-class LimitNews(NamedTuple):
-    rises: list[Rise]
-    relapsed: list[AlarmId]
-    findings: dict[AlarmId, Observation]
-
-
 class LimitAlarms(Struct, omit_defaults=True):
     incidents: dict[str, Incident] = field(default_factory=dict)
     """By id, the oldest first."""
@@ -127,7 +122,7 @@ class LimitAlarms(Struct, omit_defaults=True):
     """The sensors that were beyond each limit when last covered."""
     swings: Tracks = field(default_factory=Tracks)
     """Of lying beyond any limit. To the track of `high`, a round beyond `low` is a good one."""
-    overshoots: Overshoots = field(default_factory=Overshoots)
+    growth: Growth = field(default_factory=Growth)
     second: ByLimit = field(default_factory=dict)
     """As `now`, by the second records that have come since. Those may be newer, whatever their times say."""
 
@@ -140,9 +135,9 @@ class LimitAlarms(Struct, omit_defaults=True):
         round: int,
         heed: OperatorState,
         revision: int,
-    ) -> LimitNews:
+    ) -> LatchNews:
         """`round` is the last, and `revision` the latest. A verdict under an earlier one releases none."""
-        listed, news = _listed(decision), LimitNews([], [], {})
+        listed, news = _listed(decision), LatchNews.empty()
         if not (listed or self.tracks or self.swings.awake or self.incidents):
             return news
         new = _merged(
@@ -153,7 +148,8 @@ class LimitAlarms(Struct, omit_defaults=True):
         )
         beyond, time_ms = union(*listed.values()), decision.time_ms if at.late else None
         fresh = at.fresh(union(beyond, common(at.own.read, self._sensors)))
-        second = without(common(common(at.rivals, at.own.read), union(beyond, *self.second.values())), fresh)
+        rivals = [] if decision.reason == PEAKS else at.rivals  # A peak is no newer than its time says.
+        second = without(common(common(rivals, at.own.read), union(beyond, *self.second.values())), fresh)
         self.now = _renewed(self.now, listed, fresh)
         self.second = _renewed(_renewed(self.second, {}, fresh), listed, second)
         wanted = union(
@@ -165,25 +161,28 @@ class LimitAlarms(Struct, omit_defaults=True):
             for sensor, each in (values_of(decision) if wanted else {}).items()
             if is_among(sensor, wanted) and sensor < site.sensors
         }
-        worse = self.overshoots.take(new, union(*self.alarmed.values()), values, site, latest, at)
-        due = _merged(
-            self._due(new, listed, site, at), {limit: common(own, worse) for limit, own in new.items()}
-        )
+        grown, spells = self.growth.take(beyond, values, site, latest, at), self._due(new, listed, site, at)
+        further = common(common(grown.sensors, union(*self.alarmed.values())), [(0, site.sensors)])
+        due = _merged(spells, _renewed({}, _renewed(self.alarmed, listed, beyond), further))
+        marks = ((s, StoredSample(e.value, round, e.revision, e.time_ms)) for s, e in grown.marks.items())
+        readings = [*values.items(), *marks]
         for incident in [*self.incidents.values()]:
             if incident.alarm.tag in heed.shelved and incident.waiting:
                 self._admit(
                     incident.give_up_waiting(), incident.alarm._replace(raised=round), site, heed, news
                 )
         for index, sensors in _by_channel(union(*due.values()), site):
-            shown = by_gravity((each for each in values.items() if is_among(each[0], sensors)), site)
+            shown = by_gravity((each for each in readings if is_among(each[0], sensors)), site)
             own = _merged({limit: common(each, sensors) for limit, each in due.items()})
-            channel = Due(site.channels[index].name, own, worse, shown, site.revision)
+            channel = Due(site.channels[index].name, own, grown.unshown, shown, site.revision)
             told = self._admit(channel, AlarmId("limit", GROUP, round, index), site, heed, news)
-            self.overshoots.rebase(sensors, common(told, fresh), decision, values, site, latest, at.instant)
+            self.growth.tell(told, grown, decision, round)
         stirred, stale = union(*new.values(), *due.values()), without(union(*self.now.values()), beyond)
         lasting = sensors_of(self.swings.lasting())
         for incident in self.incidents.values():
             self._follow(incident, values, union(fresh, without(second, stale)), site)
+            if spells and common(incident.sensors, union(*spells.values())):
+                news.relapsed.append(incident.alarm)
             if incident.must_rise(round, site.alarms.off_rounds):
                 news.rises.append(incident.rise(round, site))
             is_current = not at.late and site.revision >= max(revision, incident.revision)
@@ -191,12 +190,11 @@ class LimitAlarms(Struct, omit_defaults=True):
             news.findings[incident.alarm] = finding._replace(lasts=bool(common(incident.sensors, lasting)))
         return news
 
-    def revise(self, old: Site, new: Site) -> None:
+    def revise(self, new: Site) -> None:
         gone = without([(0, new.sensors)], new.measuring)
         for tracks in self.swings, *self.tracks.values():
             tracks.drop(gone)
         self.now, self.second = _renewed(self.now, {}, gone), _renewed(self.second, {}, gone)
-        self.overshoots.revise(old, new)
 
     def unalarmed(self, rise: Rise) -> Ranges:
         """Those of its sensors that no alarm has for the same limit, or for a wider one."""
@@ -228,6 +226,8 @@ class LimitAlarms(Struct, omit_defaults=True):
             rise.alarm, channel, named, {}, round, revision=rise.revision
         )
         incident.shown, incident.at_raising, incident.latest = shown, sample, alarm.latest or sample
+        if shown is not None and sample:
+            self.growth.bound([(shown, shown + 1)], sample)
         if own:
             incident.waiting, incident.to_show = _merged(own.waiting, _less(own.named, named)), own.to_show
             incident.beyond, incident.held, incident.furthest = own.beyond, own.held, own.furthest
@@ -254,7 +254,7 @@ class LimitAlarms(Struct, omit_defaults=True):
         sensors = self.incidents.pop(str(alarm)).sensors
         for tracks in self.swings, *self.tracks.values():
             tracks.untell(sensors)
-        self.overshoots.drop(without(sensors, union(*self.alarmed.values())))
+        self.growth.drop(without(sensors, union(*self.alarmed.values())))
 
     @property
     def _sensors(self) -> Ranges:
@@ -290,7 +290,7 @@ class LimitAlarms(Struct, omit_defaults=True):
         own = without(common(own, [(0, site.sensors)]), due)
         return _renewed({}, _renewed(self.alarmed, new, beyond), own) if own else {}
 
-    def _admit(self, due: Due, new: AlarmId, site: Site, heed: OperatorState, news: LimitNews) -> Ranges:
+    def _admit(self, due: Due, new: AlarmId, site: Site, heed: OperatorState, news: LatchNews) -> Ranges:
         """A sensor stays with an alarm that has it, or joins the last. Returns those that will raise one."""
         told = list[Ranges]()
         own = (each for each in reversed(self.incidents.values()) if each.channel == due.channel)
@@ -299,7 +299,7 @@ class LimitAlarms(Struct, omit_defaults=True):
             others = _less(left, _with_narrower(incident.named))
             left, again = others, _less(left, others)
             if again and str(incident.alarm) not in heed.acknowledged:
-                news.relapsed.append(incident.alarm)
+                news.unseen.append(incident.alarm)
                 again = _merged({limit: common(each, due.worse) for limit, each in again.items()})
             if again:
                 incident.join(due._replace(sensors=again), site)

@@ -1,473 +1,362 @@
-"""What raises an outlier's alarm, and what each verdict says of it. `latch.py` says how it ends.
+"""Outliers' alarms. `marks.py` says when a sensor's readings are news, and `latch.py` how an alarm ends.
 
-A listing that is not `certain` counts, but a verdict that covers more sensors may overrule it. Where that is
-likely, the rise waits: while the sensor's earlier listings are being overruled, unless it has leapt, or for
-`unreached_rounds` if a feed's records may still come and it has not moved. If the spell began as records went
-missing, a sensor in alarm also waits for as long as they have taken to overrule it before.
-
-Members that fail to where an alarmed one reads are never listed, as they end its listing too. So a spell that
-ends because others have come to its sensor counts as a relapse.
+1. Each new mark pages. While its alarm is unacknowledged, one that lies where a page has shown does not.
+2. A spell is *serious* if one of its marks has a distance of 2 d. Its end may only mean that others have
+   failed alike. So an acknowledged alarm then pages once, unless the value is known to be back within 2 d of
+   `before`, or the marks were uncertain and missing sensors have returned.
+3. An alarm whose marks have all fallen is disproved.
+4. In a channel that awaits a revision's letters, an uncertain listing counts as a missing reading.
 """
 
-from functools import lru_cache
-from itertools import islice
+from collections.abc import Container
+from functools import partial
 from typing import Final, NamedTuple
 
-from msgspec import Struct, field
+import numpy as np
+from msgspec import Struct, field, structs
 
+from oddspan.alarms import peers
 from oddspan.alarms.chronology import Chronology, Placement
 from oddspan.alarms.events import AlarmId, Rise, StoredAlarm, StoredReading, StoredSample
-from oddspan.alarms.latch import Condition, Observation, OperatorState
+from oddspan.alarms.latch import Condition, LatchNews, Observation, OperatorState
 from oddspan.alarms.letters import AwaitedUpdates
-from oddspan.alarms.severity import LEAST_GROWTH, Course, Stride, Terms, Unlisting, distance_terms
-from oddspan.alarms.stretches import common, is_among, sensors_of, union, without
-from oddspan.alarms.tracks import DOUBTFUL, PRESENT, Delays, Presence, Spell, Tracks
-from oddspan.api.views import values_in_roster
-from oddspan.detect.exact import StepOutlier
-from oddspan.log.decision import LACKS_RECORDS, Decision, members, ranges
-from oddspan.log.values import Value
-from oddspan.site.model import Site
+from oddspan.alarms.marks import Changed, Course, Courses, ListedReading, News, Terms
+from oddspan.alarms.samples import (
+    INSTANT,
+    REVISION,
+    SENSOR,
+    VALUE,
+    Samples,
+    Table,
+    column_of,
+    find,
+    samples_in,
+    table_of,
+    under,
+)
+from oddspan.alarms.stretches import common, is_among, union, without
+from oddspan.alarms.tracks import Delays
+from oddspan.log.decision import PEAKS, Decision, Ranges, members, ranges
+from oddspan.site.model import Site, ranges_of
 
 DISPROVED: Final = "a fuller verdict has disproved the listings that raised it"
-JOINED: Final = "others have come to read like it, and may have failed alike"
-MOST_SAMPLES: Final = 20_000
-"""Unless one verdict has more. More gives more alarms a value from before, but enlarges checkpoints."""
-_UNRAISED_DELAYS: Final = 8
-"""So many times `on_rounds` listings are kept of a sensor that they have not raised."""
+NOT_BACK: Final = "was not known to be back when its spell ended, so others may have failed alike"
+DEADBAND: Final = 4
+"""In thresholds. With less, noise at the threshold raises alarms again and again."""
+SERIOUS: Final = 2
+"""In thresholds. With less, sound gauges that traffic lists page twice, and deprive others of their peers."""
 _LEAP_ROUNDS: Final = 120
 """After a leap, the value from before it is kept for so long. A load can hide damage for a while."""
+_PRESENT: Final = Observation(Condition.PRESENT)
+_ABSENT: Final = Observation(Condition.ABSENT)
+_UNKNOWN: Final = Observation(Condition.UNKNOWN)
 
 
 class OutlierCase(Struct, array_like=True):
     """A sensor in alarm."""
 
     alarm: AlarmId
-    course: Course
     latest: StoredSample
     before: StoredSample | None
-    relapse: int | None = None
-    """Only 0.4.0 counted here."""
-    ended: tuple[int, int] | None = None
-    """The instants of the first and the last listing of its last spell that has ended."""
-    is_joined: bool | None = False
-    """Whether others ended that spell, by coming to its value. None until a value tells."""
-    lag: int = 0
-    """The most instants after which one of its listings was overruled."""
+    has_moved: bool
+    """From `before`, by half a threshold or more, when it rose."""
+    size: float = 0
+    """The greatest distance that a page of its last spell has shown, in thresholds."""
+    certain: bool = False
+    is_proved: bool = False
+    """A page has shown a certain listing."""
+    disproved: bool = False
+    closed: int | None = None
+    """The instant of the last mark whose spell's end it has dealt with."""
+    read: int = -(2**62)
+    """The instant of `latest`."""
+    is_astray: bool = False
+    """That spell was serious, and its value was not known to be back."""
+
+    @property
+    def severity(self) -> int:
+        return max(1, int(self.size).bit_length())
 
 
-class Suspicion(NamedTuple):
-    """The last listing of a sensor that has a track."""
+class OutlierEvidence(NamedTuple):
+    """What one verdict tells these rules."""
 
-    outlier: StepOutlier
-    instant: int
-    revision: int
-    time_ms: int | None
-    may_be_overruled: bool
-
-
-class OutlierNews(NamedTuple):
-    rises: list[Rise]
-    relapsed: list[AlarmId]
-    confirmed: list[AlarmId]
-    disproved: list[AlarmId]
-    findings: dict[AlarmId, Observation]
+    decision: Decision
+    """Behind a feed, with the lists of `peers.py`."""
+    among_failed: set[int]
+    values: Table
 
 
 class OutlierAlarms(Struct, omit_defaults=True):
     cases: dict[int, OutlierCase] = field(default_factory=dict)
-    counts: dict[int, int] = field(default_factory=dict)
-    """Only earlier releases kept these. They become tracks."""
-    samples: dict[int, StoredSample] = field(default_factory=dict)
-    """The values from before of other sensors, the least recently read first."""
+    courses: Courses = field(default_factory=Courses)
+    calm: Samples = field(default_factory=Samples)
+    """The values from before, of the sensors without an alarm."""
+    last: Samples = field(default_factory=Samples)
+    """A feed's latest values."""
     letters: AwaitedUpdates = field(default_factory=AwaitedUpdates)
-    tracks: Tracks = field(default_factory=Tracks)
-    suspicions: dict[int, Suspicion] = field(default_factory=dict)
-    overruled: dict[int, tuple[int, int]] = field(default_factory=dict)
-    """By sensor, if a listing has just been overruled: after which round, and that listing's instant."""
-    disproved: set[int] = field(default_factory=set)
-    unproved: set[int] = field(default_factory=set)
-    """Those whose alarms still need an uncertain listing. Only these can be disproved."""
-    unraised: dict[int, list[Suspicion]] = field(default_factory=dict)
-    """By sensor, the last listings that may yet raise it: it had no alarm, or they may be overruled."""
+
+    def read(
+        self, decision: Decision, site: Site, latest: Site, instant: int, round: int, late: bool
+    ) -> OutlierEvidence:
+        """Call this before `take`. `round` is the last."""
+        values = table_of(decision, site, instant, round, decision.time_ms if late else None)
+        if not peers.has_every_value(decision, values.shape[1], site):
+            return OutlierEvidence(decision, set(), values)
+        failed = [sensor for sensor in self.cases if self._has_failed(sensor, instant, site)]
+        compared = peers.compared(decision, values, self.last.table, instant, failed, site, latest)
+        self.last.put(values)
+        return OutlierEvidence(*compared, values)
 
     def take(
-        self, decision: Decision, site: Site, at: Placement, round: int, heed: OperatorState, revision: int
-    ) -> OutlierNews:
-        """`round` is the last, and `revision` the latest. A verdict under an earlier one releases none."""
-        listed, rule, news = _listed(decision), delays(site), OutlierNews([], [], [], [], {})
-        unsettled = set() if at.late or decision.status == "refused" else self.letters.take(decision, site)
-        new = {*members(self.tracks.unseen(at.news(ranges(listed), "judged"), at))}
-        new |= {s for s in listed.keys() - new if listed[s].certain and self.tracks.doubts(s, at.instant)}
-        present = [(s, s + 1, Presence(PRESENT if listed[s].certain else DOUBTFUL)) for s in sorted(new)]
-        overruled = {*members(self.tracks.take(present, ranges(listed), at, rule))}
-        self.overruled = {
-            s: r for s, r in self.overruled.items() if round - r[0] < site.alarms.unreached_rounds
-        }
-        self.overruled |= dict.fromkeys(overruled, (round, at.instant))
-        time_ms = decision.time_ms if at.late else None
-        for sensor, outlier in listed.items():
-            if sensor in new or outlier.certain:
-                self.suspicions[sensor] = Suspicion(
-                    outlier, at.instant, site.revision, time_ms, decision.reason == LACKS_RECORDS
-                )
-        for sensor in sorted(
-            overruled | (new if decision.reason == LACKS_RECORDS else new - self.cases.keys())
-        ):
-            others = [each for each in self.unraised.get(sensor, ()) if each.instant != at.instant]
-            own = [self.suspicions[sensor]] if sensor in new else []
-            self.unraised[sensor] = (others + own)[-_UNRAISED_DELAYS * rule.on :]
-        self._follow_cases(listed, new, overruled, decision.time_ms, site, at, news)
-        told = []
-        for start, stop, spell in self.tracks.due():
-            for sensor in range(start, stop):
-                is_doubtful = sensor not in listed or not listed[sensor].certain
-                if is_doubtful and sensor in new and site.channel_of[sensor] in unsettled:
-                    self.tracks.unsay(sensor, at.instant)
-                elif sensor < site.sensors and not self._waits(sensor, spell, site, at):
-                    told.append(sensor)
-                    self._raise(sensor, spell, site, at, round, heed, news)
-        # A late verdict can move the listing at which a spell was due, even by showing its sensor sound.
-        moved = (
-            {*members(at.news(common(sensors_of(self.tracks.awake), at.own.judged), "judged"))}
-            if at.late
-            else set()
-        )
-        for sensor in sorted((listed.keys() | overruled | moved) & self.cases.keys()):
-            case, runs = self.cases[sensor], self.tracks.of(sensor).runs
-            if at.late and (sensor in moved or sensor in overruled):
-                self._start(sensor, site)
-            if sensor not in self.disproved and (worse := case.course.page(sensor in self.overruled)):
-                news.rises.append(_rise_again(case, worse, at))
-            case.course.shorten(at.instant, runs[0][0] if runs else at.instant, rule.on)
-        self.tracks.tell(ranges(told))
-        certain = {*told, *(sensor for sensor in new if listed[sensor].certain)} & self.unproved
-        self.unproved -= {sensor for sensor in certain if self.tracks.is_founded(sensor, least=PRESENT)}
-        for sensor in sorted(overruled & self.unproved & self.cases.keys() - self.disproved):
-            if not self.tracks.is_founded(sensor):
-                self.disproved.add(sensor)
-                self.tracks.retract([(sensor, sensor + 1)])
-                news.disproved.append(self.cases[sensor].alarm)
-        values = {} if decision.status == "refused" else values_in_roster(decision, site)
-        for sensor in sorted(
-            self.cases.keys()
-            - listed.keys()
-            - self.disproved
-            - {*told, *(each.alarm.sensor for each in news.rises)}
-        ):
-            self._follow_unlisted(sensor, values.get(sensor), site, at, heed, news)
-        news.rises.sort(key=lambda rise: rise.alarm.sensor)
-        news.findings.update(self._findings(listed, new, overruled, site, at, revision))
-        self._note_values(values, listed, overruled, site, at, round, time_ms)
-        self.tracks.rest(at, rule)
-        if len(self.suspicions) > 2 * len(self.tracks.awake) + 2 * len(self.tracks.resting):
-            tracked = sensors_of([*self.tracks.awake, *self.tracks.resting])
-            self.suspicions = {s: each for s, each in self.suspicions.items() if is_among(s, tracked)}
-            self.unraised = {s: each for s, each in self.unraised.items() if s in self.suspicions}
+        self,
+        verdict: OutlierEvidence,
+        site: Site,
+        at: Placement,
+        round: int,
+        heed: OperatorState,
+        revision: int,
+    ) -> LatchNews:
+        """`revision` is the latest. A verdict under an earlier one releases none."""
+        decision, rule, news = verdict.decision, _delays(site), LatchNews.empty()
+        if decision.status == "refused" or decision.reason == PEAKS:
+            return news
+        listed, time_ms = {}, decision.time_ms
+        unsettled, unknown = set() if at.late else self.letters.take(decision, site), []
+        for index, channel in enumerate(decision.channels):
+            for sensor, value, distance, certain in channel.threshold:
+                if certain or index not in unsettled:
+                    listed[sensor] = ListedReading(
+                        at.instant, value, distance, certain, site.revision, time_ms
+                    )
+                else:
+                    unknown.append(sensor)
+        taken = self.courses.take(listed, ranges(unknown), at, rule, partial(_terms, site=site))
+        for sensor in sorted(taken.listed & self.cases.keys()):
+            if listed[sensor].certain and not (case := self.cases[sensor]).certain and not case.disproved:
+                case.certain = True
+                news.confirmed.append(case.alarm)
+        for sensor, course, found in self.courses.news(rule):
+            for each in found:
+                self._page(sensor, course, each, at, round, heed, news)
+        for sensor in sorted(taken.overruled & self.cases.keys()):
+            case = self.cases[sensor]
+            if not (case.is_proved or case.disproved or self.courses.of[sensor].has_marks):
+                case.disproved = True
+                news.disproved.append(case.alarm)
+        self._note_values(verdict.values, listed, at, site)
+        self._close_spells(site, at, heed, news)
+        alone = {s: each for s, each in listed.items() if s not in verdict.among_failed}
+        judged = at.fresh(without(at.own.judged, ranges(unknown)), "judged") if self.cases else []
+        is_current = not at.late and site.revision >= revision
+        for sensor, case in sorted(self.cases.items()):
+            news.findings[case.alarm] = self._observe(
+                case, alone.get(sensor), taken, judged, site, is_current
+            )
+        self.courses.shorten(taken.listed, self.cases, at, rule)
         return news
 
     def revise(self, old: Site, new: Site) -> None:
         self.letters.revise(old, new)
-        self.tracks.drop(without([(0, new.sensors)], new.measuring))
+        if _delays(old) != _delays(new):
+            self.courses.settle()
+        for sensor in self.courses.of.keys() - self.cases.keys():
+            if not is_among(sensor, new.measuring):
+                del self.courses.of[sensor]
 
-    def adopt(self, alarm: StoredAlarm, site: Site, instant: int) -> None:
-        """Follows an alarm that other rounds raised. `site` is under their revision, or a later one."""
+    def adopt(self, alarm: StoredAlarm, site: Site, instant: int, quiet: int) -> None:
+        """Follows an alarm that another judge has raised. Its last page leaves a mark, as if it were its own.
+
+        `site` is under that page's revision, or a later one. Its sensor has been sound for `quiet` readings.
+        """
         round, rise = alarm.escalation or (alarm.origin.alarm.raised, alarm.origin)
         assert rise.reading
-        sensor, value, distance, _ = rise.reading
-        outlier = StepOutlier(sensor, value, distance or 0, not alarm.uncertain)
-        course = Course.starting(outlier, instant, Terms.of(sensor, _under(site, rise.revision)))
-        course.size = max(course.size, course.terms.threshold << alarm.severity - 1)
+        (sensor, value, distance, certain), then = rise.reading, under(site, rise.revision)
         latest = alarm.latest or StoredSample(value, round, rise.revision, rise.time_ms)
-        self.cases[sensor] = OutlierCase(rise.alarm, course, latest, alarm.before)
-        if alarm.disproved or (alarm.uncertain and not alarm.escalation):
-            self.unproved.add(sensor)
+        case = self.cases[sensor] = OutlierCase(rise.alarm, latest, alarm.before, True)
+        case.certain, case.disproved = not alarm.uncertain, alarm.disproved
+        case.is_proved = not alarm.disproved and (case.certain or alarm.escalation is not None)
+        course = self.courses.of.setdefault(sensor, Course())
+        course.note_terms(rise.revision, _terms(sensor, then))
+        mark = ListedReading(instant, value, distance or 0, certain, rise.revision, rise.time_ms)
+        case.size = max(DEADBAND * course.gravity(mark), 2 ** (alarm.severity - 1))
         if alarm.disproved:
-            self.disproved.add(sensor)
+            self.courses.clear(sensor)
+            return
+        course.adopt(mark, quiet)
+        course.news(_delays(site))  # The other judge has had its say on these listings.
+        for last in course.marks[-1:]:  # But the first releases let even a doubled distance pass.
+            if last.certain and DEADBAND * course.gravity(last) >= case.size + max(case.size, DEADBAND):
+                course.unmark(last.instant)
+        case.closed = course.last_mark if course.has_ended(site.alarms.off_rounds) else None
+
+    def carry_on(self, own: dict[int, OutlierCase], alike: Container[AlarmId]) -> None:
+        """The adopted cases get what its `own` knew. It had found the last pages of those `alike`."""
+        for sensor, case in own.items():
+            if (adopted := self.cases.get(sensor)) is None:
+                self.courses.clear(sensor)
+            elif adopted.alarm in alike:
+                before = {"before": adopted.before or case.before, "has_moved": adopted.before is not None}
+                self.cases[sensor] = structs.replace(case, alarm=adopted.alarm, **before)
+            elif case.latest.round >= adopted.latest.round:
+                adopted.latest, adopted.read = case.latest, case.read
 
     def rearm(self, alarm: AlarmId) -> None:
-        """It can be reset, so its next listings are a new spell."""
-        self.tracks.untell([(alarm.sensor, alarm.sensor + 1)], lasting=True)
+        """Its next listings are a new spell."""
+        (course := self.courses.of[alarm.sensor]).end()
+        self.cases[alarm.sensor].closed = course.last_mark
 
-    def drop(self, alarm: AlarmId) -> None:
-        self.samples[alarm.sensor] = self.cases.pop(alarm.sensor).latest
-        self.unraised.pop(alarm.sensor, None)
-        self.disproved.discard(alarm.sensor)
-        self.unproved.discard(alarm.sensor)
-        self.tracks.untell([(alarm.sensor, alarm.sensor + 1)])
+    def drop(self, alarm: AlarmId, instant: int) -> None:
+        self.calm.put(column_of(alarm.sensor, instant, self.cases.pop(alarm.sensor).latest))
+        self.courses.clear(alarm.sensor)
 
-    def _follow_cases(
-        self,
-        listed: dict[int, StepOutlier],
-        new: set[int],
-        overruled: set[int],
-        time_ms: int | None,
-        site: Site,
-        at: Placement,
-        news: OutlierNews,
-    ) -> None:
-        for sensor in sorted((listed.keys() | overruled) & self.cases.keys()):
-            case, stands = self.cases[sensor], sensor not in self.disproved
-            if outlier := listed.get(sensor):
-                case.course.take(outlier, at.instant, time_ms, site, sensor in new)
-                if stands and outlier.certain and not case.course.certain:
-                    case.course.certain = True
-                    news.confirmed.append(case.alarm)
-            else:
-                case.lag = max(case.lag, ((at.chronology.newest or 0) - at.instant) * stands)
-                case.course.overrule(at.instant, site.alarms.on_rounds)
-
-    def _follow_unlisted(
+    def _page(
         self,
         sensor: int,
-        own: Value | None,
-        site: Site,
-        at: Placement,
-        heed: OperatorState,
-        news: OutlierNews,
-    ) -> None:
-        """Once a spell has ended, the first value after it tells whether others have come to the sensor."""
-        course = (case := self.cases[sensor]).course
-        if own and (last := course.last_listed(at.instant.__gt__)) and not last.after:
-            last.after = Unlisting(at.instant, own.value, own.distance, site.revision)
-        for spell in (each for each in self.tracks.spells(sensor) if each.stop is not None):
-            if (last := course.last_listed(spell.has)) and (not case.ended or last.instant > case.ended[1]):
-                case.ended, case.is_joined = (spell.first, last.instant), None
-        if case.is_joined is not None or not case.ended:
-            return
-        first, final = case.ended
-        if not (last := course.last_listed(final.__eq__)) or not last.after:
-            return
-        if site.revision < max(last.after.revision, course.terms.revision):
-            return  # The next round has those revisions.
-        listings = [each for each in course.trail if each.listing and first <= each.instant <= final]
-        case.is_joined = _is_joined(listings, last.after, case, site, at.chronology)
-        if case.is_joined and heed.has_set_aside(case.alarm):
-            news.rises.append(_rise_again(case, last, at))
-        elif case.is_joined:
-            news.relapsed.append(case.alarm)
-
-    def _start(self, sensor: int, site: Site) -> None:
-        spells, track = self.tracks.spells_in_time(sensor), self.tracks.of(sensor)
-        self.cases[sensor].course.start(spells, track.knows, site.alarms.on_rounds)
-
-    def _last_listing(self, sensor: int, spell: Spell, site: Site) -> Suspicion:
-        """Of that spell, unless all of those are forgotten."""
-        last, known = self.suspicions[sensor], self.unraised.get(sensor, [])
-        if case := self.cases.get(sensor):
-            trail = case.course.trail
-            known = [
-                Suspicion(s.listing, s.instant, s.revision, s.time_ms, False) for s in trail if s.listing
-            ]
-        own = (each for each in (last, *reversed(known)) if each.revision <= site.revision)
-        return next((each for each in own if spell.has(each.instant)), last)
-
-    def _has_leapt(self, sensor: int, spell: Spell, site: Site) -> bool:
-        """By 4 d, in its last `on_rounds` listings: from its value from before or else from the oldest."""
-        known, on_rounds = self.unraised.get(sensor, []), site.alarms.on_rounds
-        last = [each for each in known if spell.has(each.instant) and each.revision == site.revision]
-        if len(last) < on_rounds:
-            return False
-        before = self.samples.get(sensor) or StoredSample(known[0].outlier.value, 0, known[0].revision)
-        old, new = (Terms.of(sensor, each) for each in (_under(site, before.revision), site))
-
-        def move(value: int) -> float:
-            _, gain, jump = old.conversion(new, before.value, value)
-            return abs(value - before.value * gain - jump)
-
-        least = min(move(each.outlier.value) for each in last[-on_rounds:])
-        return before.revision <= site.revision and least >= LEAST_GROWTH * new.threshold
-
-    def _waits(self, sensor: int, spell: Spell, site: Site, at: Placement) -> bool:
-        assert at.chronology.newest is not None
-        if not (suspicion := self.suspicions.get(sensor)):
-            return True  # Its count is from an earlier release, and its next listing will tell.
-        if suspicion.revision > site.revision:
-            return True  # The next round has the terms of that listing.
-        if sensor in self.overruled and not self._has_leapt(sensor, spell, site):
-            return spell.due > self.overruled[sensor][1] and not self.tracks.is_founded(
-                sensor, spell, PRESENT
-            )
-        if suspicion.outlier.certain:
-            return False
-        case, then = self.cases.get(sensor), at.chronology.read_at
-        lag = case.lag if case and without(then(spell.first - 1), then(spell.first)) else 0
-        is_recent = at.chronology.newest - spell.due < site.alarms.unreached_rounds + lag
-        before = self.samples.get(sensor)
-        is_unmoved = before is not None and _is_near(before, suspicion.outlier.value, sensor, site)
-        return suspicion.may_be_overruled and is_unmoved and is_recent
-
-    def _raise(
-        self,
-        sensor: int,
-        spell: Spell,
-        site: Site,
+        course: Course,
+        found: News,
         at: Placement,
         round: int,
         heed: OperatorState,
-        news: OutlierNews,
+        news: LatchNews,
     ) -> None:
-        """For a spell that is due. It rises by its last listing, which may be an earlier verdict's."""
-        outlier, instant, revision, time_ms, _ = last = self._last_listing(sensor, spell, site)
-        is_again = sensor in self.cases
-        case = self.cases[sensor] if is_again else self._open(last, site, at, round, heed)
-        course, case.is_joined = case.course, False
-        if not course.last_listed(instant.__eq__):
-            course.take(outlier, instant, time_ms, _under(site, revision))
-        own = course.last_listed(instant.__eq__)
-        assert own
-        is_told = not is_again or sensor in self.disproved or heed.has_set_aside(case.alarm)
-        own.has_paged |= is_told
-        self._start(sensor, site)
-        if (shown := course.page(sensor in self.overruled, own if is_told else None)) and shown.listing:
-            self.disproved.discard(sensor)
-            course.certain = shown.certain
-            rise = _rise(case, shown.listing, shown.revision, is_again, int(shown.distance))
-            news.rises.append(rise._replace(time_ms=time_ms if shown is own else shown.time_ms))
-        else:
+        mark, is_again, time_ms = found.mark, sensor in self.cases, found.last.time_ms if at.late else None
+        case = self.cases[sensor] if is_again else self._open(sensor, course, found, round, time_ms, heed)
+        if is_again and not found.former:
             news.relapsed.append(case.alarm)
+        case.is_astray = False
+        if is_again and not _pages(case.alarm, heed, news) and course.has_shown(mark):
+            news.unseen.append(case.alarm)
+            return
+        is_anew = not found.former and not any(rise.alarm == case.alarm for rise in news.rises[-1:])
+        case.size = max(DEADBAND * course.gravity(mark), 0 if is_anew else case.size)
+        case.certain, case.is_proved = mark.certain, case.is_proved or mark.certain
+        mark.is_shown, case.disproved = True, False
+        news.rises.append(_rise(case, mark, is_again, time_ms))
 
     def _open(
-        self, last: Suspicion, site: Site, at: Placement, round: int, heed: OperatorState
+        self, sensor: int, course: Course, found: News, round: int, time_ms: int | None, heed: OperatorState
     ) -> OutlierCase:
-        outlier, instant, revision, time_ms, _ = last
-        sensor, then = outlier.sensor, _under(site, revision)
-        self.unproved.add(sensor)
-        before = self.samples.pop(sensor, None)
-        if before and (_is_near(before, outlier.value, sensor, then) or not at.fresh([(sensor, sensor + 1)])):
-            before = None
-        course = Course.starting(outlier, instant, Terms.of(sensor, then))
-        course.trail = [Stride(instant, outlier.value, outlier.distance)]
-        for each in (*self.unraised.pop(sensor, ()), last):
-            if each.revision <= site.revision:
-                course.take(each.outlier, each.instant, each.time_ms, _under(site, each.revision))
+        mark, before, has_moved = found.mark, None, False
+        for instant, sample in samples_in(self.calm.table, [sensor]).values():
+            if instant <= mark.instant:
+                threshold = course.terms[mark.revision].band / DEADBAND
+                before = sample
+                has_moved = (
+                    sample.revision != mark.revision or 2 * abs(mark.value - sample.value) >= threshold
+                )
         alarm = AlarmId("outlier", sensor, round).unused(heed.is_taken)
-        latest = StoredSample(outlier.value, round, then.revision, time_ms)
-        self.cases[sensor] = OutlierCase(alarm, course, latest, before)
+        latest = StoredSample(found.last.value, round, found.last.revision, time_ms)
+        self.cases[sensor] = OutlierCase(alarm, latest, before, has_moved)
         return self.cases[sensor]
 
-    def _findings(
+    def _close_spells(self, site: Site, at: Placement, heed: OperatorState, news: LatchNews) -> None:
+        """Rule 2."""
+        for sensor, case in sorted(self.cases.items()):
+            course, off = self.courses.of[sensor], site.alarms.off_rounds
+            if case.closed == course.last_mark or not course.has_ended(off):
+                continue
+            spell = [each for each in course.spells(off) if any(own.is_mark for own in each)][-1]
+            case.closed = course.last_mark
+            case.is_astray = not _release(sensor, site) and _is_astray(
+                case, course, spell, site, at.chronology
+            )
+            if case.is_astray and _pages(case.alarm, heed, news):
+                news.rises.append(_rise(case, spell[-1], True, None))
+            elif case.is_astray:
+                news.unseen.append(case.alarm)
+
+    def _has_failed(self, sensor: int, instant: int, site: Site) -> bool:
+        """Whether that instant is in a spell that lasts, and is certain to be serious."""
+        course = self.courses.of[sensor]
+        lasts = course.began <= instant and course.quiet < site.alarms.off_rounds and sensor < site.sensors
+        return lasts and any(
+            each.certain and _is_serious(each, course, sensor, site) for each in course.marks
+        )
+
+    def _observe(
         self,
-        listed: dict[int, StepOutlier],
-        new: set[int],
-        overruled: set[int],
+        case: OutlierCase,
+        own: ListedReading | None,
+        taken: Changed,
+        judged: Ranges,
         site: Site,
-        at: Placement,
-        revision: int,
-    ) -> dict[AlarmId, Observation]:
-        if not self.cases:
-            return {}
-        judged = at.fresh(common(ranges(self.cases), at.own.judged), "judged")
-
-        def finding(sensor: int, case: OutlierCase) -> Observation:
-            is_dubious = sensor in self.overruled or sensor in self.disproved
-            if sensor in new and (listed[sensor].certain or not is_dubious):
-                return Observation(Condition.PRESENT)
-            if sensor in self.disproved:
-                return Observation(Condition.UNKNOWN, DISPROVED)
-            if release := _release(sensor, site):
-                is_current = not at.late and site.revision >= max(revision, case.latest.revision)
-                return Observation(Condition.UNKNOWN, release if is_current else None)
-            is_absent = sensor in overruled or (sensor not in listed and is_among(sensor, judged))
-            return Observation(Condition.ABSENT if is_absent else Condition.UNKNOWN)
-
-        return {case.alarm: finding(sensor, case) for sensor, case in sorted(self.cases.items())}
+        is_current: bool,
+    ) -> Observation:
+        """One that only lacks peers is not listed here. Otherwise a mended crowd could never be reset."""
+        sensor = case.alarm.sensor
+        is_dubious = own and (case.disproved or self.courses.of[sensor].is_refuted(own)) and not own.certain
+        if own and sensor in taken.listed and not is_dubious:
+            return _PRESENT
+        if case.disproved:
+            return Observation(Condition.UNKNOWN, DISPROVED)
+        if release := _release(sensor, site):
+            is_current &= site.revision >= case.latest.revision
+            return Observation(Condition.UNKNOWN, release if is_current else None)
+        return _ABSENT if sensor in taken.overruled or (not own and is_among(sensor, judged)) else _UNKNOWN
 
     def _note_values(
-        self,
-        values: dict[int, Value],
-        listed: dict[int, StepOutlier],
-        overruled: set[int],
-        site: Site,
-        at: Placement,
-        round: int,
-        time_ms: int | None,
+        self, values: Table, listed: dict[int, ListedReading], at: Placement, site: Site
     ) -> None:
-        if not values:
+        if not values.size:
             return
-        suspects = {*listed, *members(self.tracks.counting())} - overruled
-        for sensor in members(common(ranges(listed.keys() & self.cases.keys() & values.keys()), at.rivals)):
-            self.cases[sensor].latest = StoredSample(values[sensor].value, round, site.revision, time_ms)
-        for sensor in [*members(at.fresh(ranges(values))), *overruled & values.keys()] if at.late else values:
-            sample = StoredSample(values[sensor].value, round, site.revision, time_ms)
-            if case := self.cases.get(sensor):
-                if sensor in overruled:
-                    self.samples[sensor] = sample
-                if sensor not in overruled or at.fresh([(sensor, sensor + 1)]):
-                    case.latest = sample
-            elif before := self.samples.pop(sensor, None):
-                has_leapt = before.revision == site.revision and not _is_near(
-                    before, sample.value, sensor, site
-                )
-                is_kept = sensor in suspects or (has_leapt and round - before.round <= _LEAP_ROUNDS)
-                self.samples[sensor] = before if is_kept else sample
-            elif sensor not in suspects:
-                self.samples[sensor] = sample
-        for sensor in [*islice(self.samples, max(len(self.samples) - max(MOST_SAMPLES, len(values)), 0))]:
-            del self.samples[sensor]
+        alarmed = ranges(self.cases)
+        seconds = common(ranges(listed.keys() & self.cases.keys()), at.rivals) if at.rivals else []
+        for sensor, own in samples_in(values, [*members(union(at.fresh(alarmed), seconds))]).items():
+            self.cases[sensor].read, self.cases[sensor].latest = own
+        counting = (sensor for sensor, each in self.courses.of.items() if each.count)
+        columns, is_there = find(values, np.array([*listed, *self.cases, *counting], np.int64))
+        is_calm = np.ones(values.shape[1], bool)
+        is_calm[columns[is_there]] = False
+        columns, is_there = find(calm := self.calm.table, values[SENSOR])
+        if is_there.any():
+            value, instant, revision = (
+                calm[row].take(columns, mode="clip") for row in (VALUE, INSTANT, REVISION)
+            )
+            thresholds = np.array([*(each.threshold_steps or 1 for each in site.channels), 1])
+            has_leapt = 2 * abs(values[VALUE] - value) >= thresholds[site.channel_of[values[SENSOR]]]
+            is_calm &= ~(
+                is_there & has_leapt & (revision == site.revision) & (at.instant - instant <= _LEAP_ROUNDS)
+            )
+        self.calm.put(values, is_calm)
 
 
-def delays(site: Site) -> Delays:
+def _delays(site: Site) -> Delays:
     return Delays(site.alarms.on_rounds, site.alarms.off_rounds, "judged", "judged")
 
 
-def _listed(decision: Decision) -> dict[int, StepOutlier]:
-    channels = () if decision.status == "refused" else decision.channels
-    return {outlier.sensor: outlier for channel in channels for outlier in channel.threshold}
+def _terms(sensor: int, site: Site) -> Terms:
+    return Terms.of(sensor, site, DEADBAND * (site.channels[site.channel_of[sensor]].threshold_steps or 1))
 
 
-def _under(site: Site, revision: int) -> Site:
-    while site.previous and site.revision > revision:
-        site = site.previous
-    return site
+def _pages(alarm: AlarmId, heed: OperatorState, news: LatchNews) -> bool:
+    """Whether an operator has set it aside, and this verdict has not raised it yet."""
+    return heed.has_set_aside(alarm) and not any(rise.alarm == alarm for rise in news.rises)
 
 
-def _is_near(sample: StoredSample, value: int, sensor: int, site: Site) -> bool:
-    """Within half a threshold, and under the same revision."""
-    threshold = site.channels[site.channel_of[sensor]].threshold_steps or 1
-    return sample.revision == site.revision and 2 * abs(value - sample.value) < threshold
+def _is_serious(mark: ListedReading, course: Course, sensor: int, site: Site) -> bool:
+    """Under its own threshold and under this one, which a revision may have raised for good reason."""
+    terms, channel = course.terms[mark.revision], site.channels[site.channel_of[sensor]]
+    now = (channel.threshold_steps or 0) * channel.resolution if channel.unit == terms.unit else 0
+    return mark.distance >= SERIOUS * max(terms.band / DEADBAND, round(now / terms.resolution))
 
 
-def _is_joined(
-    listings: list[Stride], after: Unlisting, case: OutlierCase, site: Site, chronology: Chronology
+def _is_astray(
+    case: OutlierCase, course: Course, spell: list[ListedReading], site: Site, chronology: Chronology
 ) -> bool:
-    """Whether others have come d/2 nearer, and more than it has moved, since any listing of the spell.
-
-    Traffic moves others as far as it. So less than 4 d must exceed its swings in `on_rounds` listings there.
-    What a revision of its channel did to the distance does not count.
-    """
-
-    def is_revised(one: int, other: int) -> bool:
-        old, new, sensor = _under(site, one), _under(site, other), case.alarm.sensor
-        return one != other and not _reads_alike(old, old.channel_of[sensor], new, new.channel_of[sensor])
-
-    terms, on_rounds = case.course.terms, site.alarms.on_rounds
-    own = [each for each in listings if each.revision >= case.course.unit_since]
-    if not own or is_revised(own[-1].revision, after.revision) or is_revised(terms.revision, after.revision):
+    sensor, last = case.alarm.sensor, spell[-1]
+    if not (serious := [each for each in spell if each.is_mark and _is_serious(each, course, sensor, site)]):
         return False
-    read = (chronology.read_at(each.instant) for each in own if not is_revised(each.revision, after.revision))
-    if without(chronology.read_at(after.instant), union(*read)):
-        return False  # It may only have lacked its twins.
-    distance: float = terms.threshold if after.distance is None else after.distance
-    for at, since in reversed([*enumerate(own)]):
-        if at + 1 < len(own) and is_revised(since.revision, own[at + 1].revision):
-            distance += since.trusted - own[at + 1].trusted
-        around = own[max(at - on_rounds + 1, 0) : at + on_rounds] + own[-on_rounds:]
-        fall, moved = since.trusted - distance, abs(after.value - since.value)
-        if fall - moved < LEAST_GROWTH * terms.threshold:
-            moved = max(abs(after.value - each.value) for each in around)
-        if fall - moved >= max(moved, terms.threshold / 2):
-            return True
-    return False
-
-
-@lru_cache(256)
-def _reads_alike(old: Site, old_channel: int, new: Site, new_channel: int) -> bool:
-    """Whether the same readings give that channel the same outliers under both."""
-
-    def terms(site: Site, index: int) -> object:
-        return site.channels[index].threshold_steps, distance_terms(site, index)
-
-    return terms(old, old_channel) == terms(new, new_channel)
+    if not any(each.certain for each in serious):
+        channel = ranges_of(site.channel_of == site.channel_of[sensor])
+        read = union(*(covered.read for _, _, covered in chronology.after(last.instant)))
+        if without(common(read, channel), union(*(chronology.read_at(each.instant) for each in spell))):
+            return False
+    if case.before is None or case.read <= last.instant:
+        return True
+    then, now = (_terms(sensor, under(site, each.revision)) for each in (case.before, case.latest))
+    gap = abs(now.level(case.latest.value) - then.level(case.before.value))
+    return not (now.is_like(then) and gap < SERIOUS * then.band / DEADBAND * then.resolution)
 
 
 def _release(sensor: int, site: Site) -> str | None:
@@ -480,12 +369,8 @@ def _release(sensor: int, site: Site) -> str | None:
     return None
 
 
-def _rise_again(case: OutlierCase, by: Stride, at: Placement) -> Rise:
-    assert by.listing
-    rise = _rise(case, by.listing, by.revision, True, by.size)
-    return rise._replace(time_ms=by.time_ms if at.late else None)
-
-
-def _rise(case: OutlierCase, outlier: StepOutlier, revision: int, escalated: bool, size: int = 0) -> Rise:
-    sensors = [(outlier.sensor, outlier.sensor + 1)]
-    return Rise(case.alarm, sensors, StoredReading(*outlier), case.course.severity(size), escalated, revision)
+def _rise(case: OutlierCase, shown: ListedReading, escalated: bool, time_ms: int | None) -> Rise:
+    sensor = case.alarm.sensor
+    reading = StoredReading(sensor, shown.value, shown.distance, shown.certain)
+    sensors = [(sensor, sensor + 1)]
+    return Rise(case.alarm, sensors, reading, case.severity, escalated, shown.revision, time_ms=time_ms)

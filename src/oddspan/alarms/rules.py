@@ -1,9 +1,9 @@
 """What verdicts raise and clear. Rounds and late verdicts go the same way.
 
 Each verdict says one of three things about a sensor and a condition: present, absent or unknown.
-`chronology.py` puts it in its place, and `tracks.py` says when that makes the sensor due. "Unknown" changes
-no count, which is why missing data never clears an alarm, and why a lossy link cannot keep one from being
-raised.
+`chronology.py` puts it in its place, and `tracks.py` or `marks.py` says when the sensor is due.
+"Unknown" changes no count, which is why missing data never clears an alarm, and why a lossy link cannot keep
+one from being raised.
 
 The alarms of `outliers.py` and `limits.py` latch: see `latch.py`. Those of `absences.py` clear by themselves.
 
@@ -11,19 +11,20 @@ Tracks are kept for stretches of sensor numbers, and a healthy sensor has none. 
 in proportion to its lists of ranges, however many sensors they hold.
 """
 
+from collections.abc import Iterable
 from typing import Final, Literal, NamedTuple
 
 from msgspec import Struct, field, structs
 
 from oddspan.alarms import absences
-from oddspan.alarms.absences import COUNTED, REPORTED, Timer, Timers, sensors_by_alarm
+from oddspan.alarms.absences import COUNTED, REPORTED, Timer, Timers, absence_severity, sensors_by_alarm
 from oddspan.alarms.chronology import Chronology, Placement
 from oddspan.alarms.events import GROUP, AlarmId, Rise, StoredAlarm
-from oddspan.alarms.latch import UNHEEDED, Latch, LogPlace, OperatorState
+from oddspan.alarms.latch import UNHEEDED, Condition, Latch, LatchNews, LogPlace, OperatorState
 from oddspan.alarms.limits import Incident, LimitAlarms
-from oddspan.alarms.outliers import JOINED, OutlierAlarms
+from oddspan.alarms.marks import LONG
+from oddspan.alarms.outliers import NOT_BACK, OutlierAlarms
 from oddspan.alarms.runs import ListRun, RunKind, Runs
-from oddspan.alarms.severity import absence_severity
 from oddspan.alarms.stretches import (
     common,
     joined,
@@ -38,7 +39,7 @@ from oddspan.alarms.stretches import (
 from oddspan.alarms.tracks import Tracks
 from oddspan.alarms.works import WorksSchedule
 from oddspan.api.models import AlarmKind
-from oddspan.log.decision import Decision, Ranges, ranges
+from oddspan.log.decision import Decision, Ranges
 from oddspan.site.load import Site
 
 LATCHED: Final[dict[AlarmKind, str]] = {
@@ -71,7 +72,8 @@ class Tracker(Struct, omit_defaults=True):
     runs: Runs = field(default_factory=Runs)
     ended: list[ListRun] = field(default_factory=list)
     """The runs that the last round ended."""
-    outliers: OutlierAlarms = field(default_factory=OutlierAlarms)
+    outliers: OutlierAlarms = field(default_factory=OutlierAlarms, name="apart")
+    """The checkpoints of 0.4 have other rules' memory under this field's own name."""
     limits: LimitAlarms = field(default_factory=LimitAlarms)
     latches: dict[str, Latch] = field(default_factory=dict)
     """By id, for each active alarm of a latched kind."""
@@ -91,6 +93,11 @@ class Tracker(Struct, omit_defaults=True):
     def round(self) -> int:
         """The last. A late verdict's events have it."""
         return max(self.rounds - 1, 0)
+
+    @property
+    def _newest(self) -> int:
+        """The instant of the last round."""
+        return self.rounds - 1 if self.chronology.newest is None else self.chronology.newest
 
     def take(
         self,
@@ -117,8 +124,14 @@ class Tracker(Struct, omit_defaults=True):
                 self._revise(revised, step)
             excused = self.excused_sensors = self.schedule.take(decision, site)
             self.ended = self.runs.take(decision, site)
-        at = self.chronology.take(decision, site, late)
-        self._follow_latched(decision, site, latest or site, at, heed, LogPlace(self.round, note), step)
+        instant, latest = self.chronology.place(decision, site, late), latest or site
+        verdict = self.outliers.read(decision, site, latest, instant, self.round, late)
+        at = self.chronology.take(verdict.decision, site, instant, late)
+        for news in (
+            self.outliers.take(verdict, site, at, self.round, heed, self.revision),
+            self.limits.take(decision, site, latest, at, self.round, heed, self.revision),
+        ):
+            self._follow_latches(news, decision, site, instant, LogPlace(self.round, note), step)
         self._follow_shared(decision, site, at, heed, excused, step)
         if late:
             step.raised[:] = [
@@ -137,16 +150,17 @@ class Tracker(Struct, omit_defaults=True):
         if (latch := self.latches.get(alarm.id)) is None:
             return alarm
         since = "" if latch.gone_with is None else f" since revision {latch.gone_with}"
-        cause = latch.release or LATCHED[alarm.origin.alarm.kind] + since
+        case = self.outliers.cases.get(alarm.origin.alarm.sensor)
+        astray = f", but {NOT_BACK}" if case and case.is_astray else ""
+        cause = latch.release or LATCHED[alarm.origin.alarm.kind] + since + astray
         reason = f"{cause}; check it, and reset the alarm if it is sound" if latch.resettable else None
         alarm = structs.replace(alarm, resettable=latch.resettable, announced=latch.announced, reason=reason)
-        if case := self.outliers.cases.get(sensor := alarm.origin.alarm.sensor):
-            values = structs.replace(alarm, latest=case.latest, before=case.before, hiders=())
-            if case.is_joined and not latch.release:
-                values = structs.replace(values, reason="; it is ".join(filter(None, (JOINED, reason))))
-            return structs.replace(
-                values, uncertain=not case.course.certain, disproved=sensor in self.outliers.disproved
-            )
+        if case:
+            before = case.before if case.has_moved else None
+            values = structs.replace(alarm, latest=case.latest, before=before, hiders=())
+            if case.is_astray and not reason:
+                values = structs.replace(values, reason=f"it {NOT_BACK}")
+            return structs.replace(values, uncertain=not case.certain, disproved=case.disproved)
         if (incident := self.limits.incidents.get(alarm.id)) and (named := alarm.last_rise.excursion):
             shown, sample = incident.shown, incident.at_raising
             furthest = (shown, sample) if shown is not None and sample and shown != named.shown else None
@@ -158,7 +172,10 @@ class Tracker(Struct, omit_defaults=True):
 
     def reset(self, alarm: AlarmId) -> None:
         del self.latches[str(alarm)]
-        (self.limits if alarm.kind == "limit" else self.outliers).drop(alarm)
+        if alarm.kind == "limit":
+            self.limits.drop(alarm)
+        else:
+            self.outliers.drop(alarm, self._newest)
 
     def rearm(self, alarm: AlarmId) -> None:
         """The next listings of its sensors are new spells."""
@@ -179,7 +196,7 @@ class Tracker(Struct, omit_defaults=True):
         self._follow(alarm, site, sensors)
         if newest is not None and name.kind == "limit":
             self.limits.hold(self.limits.incidents[alarm.id], newest)
-        elif newest is not None and name.kind not in REPORTED:
+        elif newest is not None and name.kind in COUNTED:
             self._tracks_of(name.kind).begin(sensors, newest + 1, quiet=0)
 
     def take_over(self, alarms: list[tuple[StoredAlarm, bool]], site: Site, notes: int) -> None:
@@ -196,16 +213,12 @@ class Tracker(Struct, omit_defaults=True):
         names = {None, *(alarm.origin.alarm for alarm, _ in alarms)}
         kept = {kind: [each for each in own if each[2].alarm in names] for kind, own in self.timers.items()}
         self.outliers.cases, self.limits.incidents, self.latches, self.timers = {}, {}, {}, kept
-        self.outliers.disproved = set()
         for alarm, is_own in alarms:
             name, latch = alarm.origin.alarm, latches.get(alarm.id)
             if name.kind not in LATCHED and name not in timers:
                 self.adopt(alarm, site)
             else:
-                self._follow(alarm, site, [], incidents.get(alarm.id))
-            if latch and (case := cases.get(name.sensor)):
-                adopted = self.outliers.cases[name.sensor]
-                adopted.latest, adopted.course = case.latest, case.course if is_own else adopted.course
+                self._follow(alarm, site, [], incidents.get(alarm.id), latch)
             if latch:
                 self.latches[alarm.id] = structs.replace(latch, announced=alarm.announced)
             if alarm.escalation and name.kind in LATCHED and not is_own:
@@ -215,7 +228,8 @@ class Tracker(Struct, omit_defaults=True):
             name: each for name, each in self.endings.items() if name in {*map(str, self._shared())}
         }
         everyone = [(0, site.sensors)]
-        self.outliers.tracks.untell(without(everyone, ranges(self.outliers.cases)))
+        self.outliers.carry_on(cases, {alarm.origin.alarm for alarm, is_own in alarms if is_own})
+        self.limits.growth.drop(without(everyone, union(*self.limits.alarmed.values())))
         for limit, tracks in self.limits.tracks.items():
             tracks.untell(without(everyone, self.limits.alarmed.get(limit, [])))
         self.limits.swings.untell(without(everyone, union(*self.limits.alarmed.values())))
@@ -223,6 +237,28 @@ class Tracker(Struct, omit_defaults=True):
             unalarmed = without(everyone, sensors_of(self.timers.get(kind, [])))
             tracks.retract(common(unalarmed, sensors_of(each for each in tracks.lasting() if not each[2])))
             tracks.untell(unalarmed)
+
+    def recall(self, alarms: Iterable[StoredAlarm], last: list[tuple[Decision, Site]], site: Site) -> None:
+        """An earlier release's checkpoint has no marks. Each outlier's last page leaves one.
+
+        The `last` rounds before it then restore the counts. That release has judged them, so none pages.
+        """
+        first, outliers, chronology = self._newest - len(last), OutlierAlarms(), Chronology()
+        active = [each for each in alarms if each.origin.reading and each.id in self.latches]
+        for alarm in active:
+            outliers.adopt(alarm, site, first, LONG if self.latches[alarm.id].resettable else 0)
+        for instant, (decision, then) in enumerate(last, first + 1):
+            verdict = outliers.read(decision, then, site, instant, decision.round, False)
+            at = chronology.take(verdict.decision, then, instant, False)
+            outliers.take(verdict, then, at, decision.round, UNHEEDED, site.revision)
+        self.outliers, found, outliers.cases = outliers, outliers.cases, {}
+        for alarm in active:
+            self._adopt_outlier(alarm, site, self.latches[alarm.id])
+        outliers.carry_on(found, ())
+        outliers.courses.since = self._newest
+        for incident in self.limits.incidents.values():
+            if incident.shown is not None and incident.latest:
+                self.limits.growth.bound([(incident.shown, incident.shown + 1)], incident.latest)
 
     def unalarmed(self, rise: Rise, site: Site) -> Ranges:
         """Those of its sensors that have no active alarm of its kind. A shared one loses the retired."""
@@ -274,9 +310,16 @@ class Tracker(Struct, omit_defaults=True):
         return sensors_by_alarm(stretch for timers in self.timers.values() for stretch in timers)
 
     def _tracks_of(self, kind: AlarmKind) -> Tracks:
-        return self.outliers.tracks if kind == "outlier" else self.tracks.setdefault(kind, Tracks())
+        return self.tracks.setdefault(kind, Tracks())
 
-    def _follow(self, alarm: StoredAlarm, site: Site, sensors: Ranges, own: Incident | None = None) -> None:
+    def _follow(
+        self,
+        alarm: StoredAlarm,
+        site: Site,
+        sensors: Ranges,
+        own: Incident | None = None,
+        latch: Latch | None = None,
+    ) -> None:
         name = alarm.origin.alarm
         if name.kind not in LATCHED:
             put_in(self.timers.setdefault(name.kind, []), marked(sensors, Timer(name, 0)))
@@ -286,20 +329,15 @@ class Tracker(Struct, omit_defaults=True):
         if name.kind == "limit":
             self.limits.adopt(alarm, own)
         else:
-            self.outliers.adopt(
-                alarm, site, self.round if self.chronology.newest is None else self.chronology.newest
-            )
+            self._adopt_outlier(alarm, site, latch or self.latches[alarm.id])
+
+    def _adopt_outlier(self, alarm: StoredAlarm, site: Site, latch: Latch) -> None:
+        self.outliers.adopt(alarm, site, self._newest, LONG if latch.resettable else latch.absent_rounds)
 
     def _begin(self, newest: int) -> None:
         """Its alarms and counts may come from saved events, or an earlier release. They become tracks."""
         dated = self.schedule.dated
         self.chronology = Chronology(newest, dated[1] if dated and dated[0] == newest else None)
-        for sensor, case in self.outliers.cases.items():
-            case.course.seen = min(case.course.seen, newest)
-            if not (latch := self.latches[str(case.alarm)]).resettable:
-                self.outliers.tracks.begin([(sensor, sensor + 1)], newest + 1, quiet=latch.absent_rounds)
-        for sensor, score in self.outliers.counts.items():
-            self.outliers.tracks.begin([(sensor, sensor + 1)], newest + 1, score)
         for limit, counts in self.limits.counts.items():
             for start, stop, score in counts:
                 self.limits.tracks.setdefault(limit, Tracks()).begin([(start, stop)], newest + 1, score)
@@ -309,34 +347,30 @@ class Tracker(Struct, omit_defaults=True):
             for start, stop, (alarm, rounds) in self.timers.get(kind, []):
                 self._tracks_of(kind).begin([(start, stop)], newest + 1, rounds, rounds if alarm else None)
             self.timers[kind] = [each for each in self.timers.get(kind, []) if each[2].alarm]
-        self.outliers.counts, self.limits.counts = {}, {}
+        self.limits.counts = {}
 
-    def _follow_latched(
-        self,
-        decision: Decision,
-        site: Site,
-        latest: Site,
-        at: Placement,
-        heed: OperatorState,
-        place: LogPlace,
-        step: Step,
+    def _follow_latches(
+        self, news: LatchNews, decision: Decision, site: Site, instant: int, place: LogPlace, step: Step
     ) -> None:
-        own = self.outliers.take(decision, site, at, self.round, heed, self.revision)
-        shared = self.limits.take(decision, site, latest, at, self.round, heed, self.revision)
-        step.raised.extend(rises := own.rises + shared.rises)
-        step.remarked.extend(("confirmed", alarm) for alarm in own.confirmed)
-        for rise in rises:
-            self.latches[str(rise.alarm)] = Latch(place.round, present_note=place.note)
-        for alarm in (*own.relapsed, *shared.relapsed, *(rise.alarm for rise in rises if rise.escalated)):
+        step.raised.extend(news.rises)
+        step.remarked.extend(("confirmed", alarm) for alarm in news.confirmed)
+        for rise in news.rises:
+            old = self.latches.get(str(rise.alarm))
+            if old and rise.reading and news.findings[rise.alarm].condition is Condition.ABSENT:
+                old.announced = False  # It rises for having left the lists, so it can be reset as soon.
+            else:
+                relapsed = old.relapsed if old else None
+                self.latches[str(rise.alarm)] = Latch(place.round, present_note=place.note, relapsed=relapsed)
+        for alarm in (*news.unseen, *(rise.alarm for rise in news.rises if rise.escalated)):
             self.latches[str(alarm)].worsened = place
-        for alarm in own.disproved:
+        for alarm in news.relapsed:
+            self.latches[str(alarm)].relapsed = place
+        for alarm in news.disproved:
             self.latches[str(alarm)].announced = False
-        for alarm, finding in (
-            (own.findings | shared.findings).items() if decision.status != "refused" else ()
-        ):
+        for alarm, finding in news.findings.items() if decision.status != "refused" else ():
             latch = self.latches[str(alarm)]
             was_resettable = latch.resettable
-            if latch.take(finding, place, at.instant, site):
+            if latch.take(finding, place, instant, site):
                 step.remarked.append(("hidden", alarm))
             # Its sensors' spells need not be over, if one is missing or cannot be listed.
             if latch.resettable and not was_resettable and (latch.release or alarm.kind == "limit"):
@@ -386,7 +420,7 @@ class Tracker(Struct, omit_defaults=True):
         self.revision = number
         self.schedule.revise(site)
         self.outliers.revise(site.previous, site)
-        self.limits.revise(site.previous, site)
+        self.limits.revise(site)
         for kind in (*COUNTED, *REPORTED):
             self._keep_roster(kind, site)
         after, has_larger_batteries = (

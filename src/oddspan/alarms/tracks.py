@@ -49,9 +49,9 @@ _KEPT_RUNS: Final = 16
 """A longer track has its beginning summed up, but never so near the last verdict's instant, or its end."""
 _MOST_DOUBTFUL_RUNS: Final = 256
 """For one that may yet be split or disproved, which what is summed up cannot be."""
-_RESTING_INSTANTS: Final = 100_000
+RESTING_INSTANTS: Final = 100_000
 """Five weeks of usual rounds."""
-_SWEEP_INSTANTS: Final = 1024
+SWEEP_INSTANTS: Final = 1024
 
 _Run = tuple[int, int, int]
 
@@ -310,8 +310,8 @@ class Tracks(Struct, omit_defaults=True):
                 resting += [(start, stop, SensorTrack(runs[:last], track.pace))] * bool(last)
         self.awake = joined(awake)
         put_in(self.resting, resting)
-        if not at.late and not at.instant % _SWEEP_INSTANTS:
-            oldest = at.instant - _RESTING_INSTANTS
+        if not at.late and not at.instant % SWEEP_INSTANTS:
+            oldest = at.instant - RESTING_INSTANTS
             self.resting = [each for each in self.resting if each[2].runs[-1][1] > oldest]
             self.spent = [each for each in self.spent if each[2][-1][1] > oldest]
 

@@ -7,6 +7,7 @@ from datetime import UTC, datetime
 from itertools import islice
 from typing import Final, Literal, TypedDict
 
+from oddspan.alarms.absences import absence_severity
 from oddspan.alarms.episodes import (
     Episode,
     Episodes,
@@ -19,7 +20,6 @@ from oddspan.alarms.judge import ChargeReport, Planned
 from oddspan.alarms.limits import Incident
 from oddspan.alarms.rules import Tracker
 from oddspan.alarms.runs import ListRun
-from oddspan.alarms.severity import absence_severity
 from oddspan.alarms.stretches import is_among, overlay, union
 from oddspan.alarms.works import works_name
 from oddspan.api import models

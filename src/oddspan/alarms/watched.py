@@ -32,9 +32,6 @@ def wanted(site: Site, tracker: Tracker, pins: Iterable[int]) -> Wanted:
     def lacks_a_value(sensor: int) -> bool:
         return latches[sensor].resettable and cases[sensor].latest.round <= latches[sensor].last_present
 
-    def size(sensor: int) -> float:
-        return cases[sensor].course.size / cases[sensor].course.terms.threshold
-
     def around(sensors: Iterable[int]) -> Iterator[int]:
         return chain.from_iterable(nearest(site, sensor) for sensor in sensors)
 
@@ -47,7 +44,7 @@ def wanted(site: Site, tracker: Tracker, pins: Iterable[int]) -> Wanted:
                 chosen[sensor] = None
         return tuple(chosen)
 
-    pinned, alarmed = first(pins), first(sorted(cases, key=size, reverse=True))
+    pinned, alarmed = first(pins), first(sorted(cases, key=lambda sensor: cases[sensor].size, reverse=True))
     worst, overdue = alarmed[:WORST_ALARMS], [*filter(lacks_a_value, unlisted)]
     overdue += [each.shown for each in tracker.limits.incidents.values() if each.shown is not None]
     turn = (site.alarms.watched_sensors + 1) // 2  # A flood must leave room for the trends of real damage.

@@ -1,4 +1,4 @@
-"""The tables of 0.3.0 as today's findings and memory. Open outliers' alarms latch."""
+"""The tables of 0.3.0 as findings. It uses stored forms alone, and no rule of today's."""
 
 import zlib
 from collections.abc import Iterator
@@ -11,16 +11,10 @@ import msgspec
 from msgspec.msgpack import Decoder, decode, encode
 from msgspec.structs import replace
 
-from oddspan.alarms import rules
-from oddspan.alarms.absences import Timer
-from oddspan.alarms.events import AlarmId, Rise, Shelf, StoredAction, StoredAlarm, StoredEvent, StoredSample
+from oddspan.alarms.events import Rise, Shelf, StoredAction, StoredAlarm, StoredEvent, StoredSample
 from oddspan.alarms.findings import ActionOutcome, Finding, Findings, LogPosition, WorksEvent
-from oddspan.alarms.judge import ChargeReport, JudgeState, Planned
-from oddspan.alarms.letters import AwaitedUpdates
 from oddspan.alarms.notes import ActionStamp
-from oddspan.alarms.panel import Panel
-from oddspan.alarms.runs import Runs
-from oddspan.alarms.works import Booking, WorksSchedule
+from oddspan.alarms.works import Booking
 from oddspan.migration.episodes import UNFOUNDED
 from oddspan.migration.homes import WORDS
 from oddspan.migration.index import LegacyIndex
@@ -41,70 +35,74 @@ _SOME_SHELF: Final = Shelf(0, 0, None)
 
 def findings_of(index: LegacyIndex) -> Findings:
     """Each event holds what 0.3.0 served of it. The alarms' whole states come after them."""
-    progress, memory = index.progress, _memory(index)
+    progress, alarms = index.progress, [*_alarms(index)]
     found = [encode(each) for each in _outcomes(index)]
     found += map(encode, _deliveries(index))
-    for alarm in _alarms(index):
-        memory.panel.restate(alarm)
-        found.append(encode(Finding(restated=[alarm])))
-    _resume(memory.panel, index)
+    found += (encode(Finding(restated=[each])) for each in alarms)
     (events,) = index.db.execute("SELECT count(*) FROM events").fetchone()
     checksum = reduce(lambda so_far, body: zlib.crc32(body, so_far), found, 0)
-    memory.mark = LogPosition(index.rounds, progress.notes, events, checksum)
+    end = LogPosition(index.rounds, progress.notes, events, checksum)
+    checkpoint = zlib.compress(
+        encode(_memory(index, end, [each for each in alarms if each.state != "closed"]))
+    )
     numbering = max(progress.sequence, 0), progress.delivered
-    return Findings(
-        LogPosition(), memory.mark, list(map(msgspec.Raw, found)), memory.checkpoint(), *numbering
-    )
+    return Findings(LogPosition(), end, list(map(msgspec.Raw, found)), checkpoint, *numbering)
 
 
-def _memory(index: LegacyIndex) -> JudgeState:
-    """Without the alarms."""
-    progress, tracker, site = index.progress, index.progress.tracker, index.site
-    index.change_clock(ActionStamp(0, None, 1000.0 * site.round_seconds))
-    schedule = decode(encode(tracker.schedule), type=WorksSchedule)
-    schedule.step_ms = float(tracker.schedule.step(site))
-    if not tracker.schedule.timed:
-        schedule.step_ms = float(tracker.schedule.step_ms or 1000 * site.round_seconds)
-    panel = Panel(rules.Tracker(runs=Runs(index.rounds, tracker.runs), schedule=schedule))
-    panel.shelves = dict(progress.shelves)
-    deed = index.deed
+def _memory(index: LegacyIndex, end: LogPosition, alarms: list[StoredAlarm]) -> dict[str, object]:
+    """In the stored form of the checkpoints of 0.4, which every later release reads."""
+    progress, deed, tagged = index.progress, index.deed, dict[str, list[str]]()
+    index.change_clock(ActionStamp(0, None, 1000.0 * index.site.round_seconds))
+    for alarm in alarms:
+        tagged.setdefault(alarm.tag, []).append(alarm.id)
     query = "SELECT id, nonce, placed, planned, ended FROM works JOIN acts ON note = planned ORDER BY id"
-    works = (
-        Planned(number, nonce, _BOOKING.decode(placed), deed(planned), None if ended is None else deed(ended))
-        for number, nonce, placed, planned, ended in index.db.execute(query)
-    )
-    return JudgeState(
-        panel=panel,
-        pins={sensor: deed(note) for sensor, note in progress.pins.items()},
-        works={each.id: each for each in works},
-        charges={
-            row[0]: ChargeReport(*row) for row in index.db.execute("SELECT * FROM charges ORDER BY sensor")
+    return {
+        "mark": end,
+        "panel": {
+            "tracker": _counts(index, [each for each in alarms if each.cleared is None]),
+            "alarms": {each.id: each for each in alarms},
+            "tagged": tagged,
+            "shelves": progress.shelves,
+            "paged": {each.id: each.origin.alarm.raised for each in alarms},
         },
-        inexact=progress.inexact,
-        saved_revision=progress.saved_revision,
-        converted_rounds=index.rounds,
-        former_rounds=tracker.schedule.former_rounds,
-    )
+        "pins": {sensor: deed(note) for sensor, note in progress.pins.items()},
+        "works": {
+            number: (
+                number,
+                nonce,
+                msgspec.Raw(placed),
+                deed(planned),
+                None if ended is None else deed(ended),
+            )
+            for number, nonce, placed, planned, ended in index.db.execute(query)
+        },
+        "charges": {row[0]: row for row in index.db.execute("SELECT * FROM charges ORDER BY sensor")},
+        "inexact": progress.inexact,
+        "saved_revision": progress.saved_revision,
+        "converted_rounds": index.rounds,
+        "former_rounds": progress.tracker.schedule.former_rounds,
+    }
 
 
-def _resume(panel: Panel, index: LegacyIndex) -> None:
-    """The delays go on too, so that an alarm which 0.3.0 has paged ahead rises under that id."""
-    former = index.progress.tracker
-    panel.resume(index.rounds, index.site)
-    tracker = panel.tracker
-    tracker.outliers.letters = AwaitedUpdates(former.waiting, former.waited)
-    for kind, timers in former.timers.items():
-        if kind == "outlier":
-            rising = (each for each in timers if each[2].alarm is None)
-            tracker.outliers.counts = {s: timer.rounds for a, b, timer in rising for s in range(a, b)}
-        else:
-            tracker.timers[kind] = [
-                (start, stop, Timer(alarm and AlarmId(*alarm), rounds))
-                for start, stop, (alarm, rounds) in timers
-            ]
-    for name, ending in former.endings.items():
-        if name not in tracker.latches:
-            tracker.endings[name] = rules.RevisionEnding(ending.revision, str(ending))
+def _counts(index: LegacyIndex, active: list[StoredAlarm]) -> dict[str, object]:
+    """The delays of absences go on, so that an alarm which 0.3.0 has paged ahead rises under that id."""
+    former, site, last = index.progress.tracker, index.site, index.rounds - 1
+    latches = {
+        each.id: (min(each.origin.alarm.raised, last), each.resettable, each.resettable)
+        for each in active
+        if each.origin.alarm.kind == "outlier"
+    }
+    schedule = former.schedule
+    step_ms = schedule.step(site) if schedule.timed else schedule.step_ms or 1000 * site.round_seconds
+    return {
+        "rounds": index.rounds,
+        "revision": site.revision,
+        "timers": {kind: timers for kind, timers in former.timers.items() if kind != "outlier"},
+        "runs": {"rounds": index.rounds, "open": former.runs},
+        "latches": latches,
+        "endings": {name: (e.revision, str(e)) for name, e in former.endings.items() if name not in latches},
+        "schedule": decode(encode(schedule)) | {"step_ms": float(step_ms)},
+    }
 
 
 def _outcomes(index: LegacyIndex) -> Iterator[Finding]:

@@ -1,7 +1,7 @@
 """Finds, in the saved verdicts, the sensors that keep reporting but are never compared with any others.
 
-A reading is compared only within its own round. So where slow sensors report in turn, their channel can be
-`too_few` for ever, and `due_seconds` excuses those that are missing. No setting shows that.
+Unless a feed saves every value, a reading is compared only within its own round. So where slow sensors report
+in turn, their channel can be `too_few` for ever, and `due_seconds` excuses those that are missing.
 """
 
 import asyncio
@@ -13,12 +13,14 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from oddspan.alarms.chronology import Covered
+from oddspan.alarms.peers import has_every_value
 from oddspan.alarms.stretches import is_among, value_at, without
 from oddspan.api.backend import Backend, Unavailable
 from oddspan.api.watch import StatusWatch
 from oddspan.log.database import StoreError
 from oddspan.log.decision import Decision, members
 from oddspan.log.late import verdict_of
+from oddspan.log.values import sensors_with_values
 from oddspan.site.due import slow_stretches
 from oddspan.site.model import Site
 
@@ -118,6 +120,8 @@ class UncomparedSensors:
 
     def _take(self, verdict: Decision, site: Site, saved_at: int) -> None:
         covered, slow = Covered.by(verdict, site), slow_stretches(site)
+        if has_every_value(verdict, len(sensors_with_values(verdict)), site):
+            covered = covered._replace(judged=covered.read)
         self._sensors = {n: each for n, each in self._sensors.items() if not is_among(n, covered.judged)}
         for sensor in members(without(covered.read, covered.judged)):
             tick, waited = verdict.tick, 0
