@@ -18,10 +18,14 @@ from harness.feed_trials import Trial
 from harness.limit_trials import LimitTrial
 
 
+def trial_of(seed, folder):
+    return Trial(seed, folder, works=seed % 4 > 0, setbacks=seed % 3 > 0, declared=seed % 5 > 1)
+
+
 def failure(seed):
     logging.disable()
     with TemporaryDirectory() as first, TemporaryDirectory() as second:
-        trial = Trial(seed, Path(first), works=seed % 4 > 0, setbacks=seed % 3 > 0)
+        trial = trial_of(seed, Path(first))
         try:
             trial.play()
             damage(seed, Path(second))

@@ -10,6 +10,10 @@ of their own to sensors in another unit.
 With `setbacks`, the feed also runs on a restored log, and under a revision that mends nothing, before the
 operator recovers the lost ones. Its folder may come back as an old copy, and it may be restarted as it reads
 the log. Messages that lay ahead are sent again once their time is near.
+
+With `declared`, most files' loggers are declared, and never show their decimal marks. Further loggers send
+nested JSON, with fillers and other quantities among it. Some declarations come late, and some are wrong until
+a revision mends them. One logger is faster than the rounds.
 """
 
 import json
@@ -21,9 +25,11 @@ from datetime import UTC, datetime
 
 from harness.feeds import Bench, append
 from harness.made_loggers import ZONE, FileLogger, TopicLogger
+from harness.made_servers import JsonLogger
 from oddspan.log.decision import PEAKS
 from oddspan.log.values import values_of
 from oddspan.site.load import load_site
+from oddspan.site.settings import as_toml
 
 RECORDS = 36
 SHOWING = 5
@@ -36,13 +42,17 @@ LOWS = 0, 602, 604, 606
 """Of the `range`. The values rise through these."""
 
 
-def _site(folder, zeros, round_s, low, channels):
+def _site(folder, zeros, round_s, low, channels, sources):
     """Each verdict lists every sensor, so that two verdicts differ if any of their values do."""
     folder.mkdir()
     channel = f"[channels.strain]\nresolution = {1 / PER_UNIT}\nk = 1\nthreshold = 50\ntop = 30\n"
     channel += f"range = [{low}, 1999]\n" * bool(low) + "low = 2000\n" * bool(channels)
     for unit in sorted({*channels.values()}):
         channel += f'[channels.{unit}]\nunit = "{unit}"\nresolution = {1 / PER_UNIT}\nlow = 2000\n'
+    channel += "".join(
+        f"[sources.{name}]\n" + "".join(f"{x} = {as_toml(table[x])}\n" for x in table)
+        for name, table in sources.items()
+    )
     (folder / "site.toml").write_text(
         f'round_seconds = {round_s}\n[readings]\ntime_zone = "{ZONE}"\n{channel}'
     )
@@ -53,7 +63,7 @@ def _site(folder, zeros, round_s, low, channels):
 
 
 class Trial:
-    def __init__(self, seed, folder, dated=True, works=False, setbacks=False):
+    def __init__(self, seed, folder, dated=True, works=False, setbacks=False, declared=False):
         self._setbacks, self._resent = setbacks and random.Random(f"setbacks {seed}"), defaultdict(list)
         self._dated, self._works = dated, works and random.Random(f"works {seed}")
         self._low = 0
@@ -72,11 +82,16 @@ class Trial:
                 if place == "topic"
                 else FileLogger(draw, name, sensors, home, place, self._loses_folder)
             )
+        self._sources, self._mends, self._fast, self._spares = {}, defaultdict(list), None, set()
+        """The declarations, and by record the loggers that then get their right ones."""
+        if declared:
+            self._declare(random.Random(f"declared {seed}"), home)
         self._zeros = {name: 0 for logger in self.loggers for name in logger.sensors}
         self._unlisted = [] if self._loses_folder else draw.sample([*self._zeros], draw.choice([0, 0, 2]))
         self._unlisted = [
             x for x in self._unlisted if not any(x in y.sensors and "toa5" in repr(y) for y in self.loggers)
         ]
+        self._unlisted = [x for x in self._unlisted if int(x[1:]) < 20]
         self._zeros |= dict.fromkeys(self._channels, 0)
         self._listed = self._zeros.keys() - self._unlisted
         self._has_begun = False
@@ -85,9 +100,30 @@ class Trial:
         self.truth, self._unfit = {}, 0
         """By sensor and raw value in steps, the record's time."""
 
+    def _declare(self, draw, home):
+        for number, name in enumerate(["mast", "tower"][: draw.randint(1, 2)]):
+            sensors = [f"H{20 + 4 * number + n}" for n in range(4)]
+            self.loggers.append(JsonLogger(draw, name, sensors, self._queue, draw.random() < 0.25 and home))
+        for logger in (each for each in self.loggers if not isinstance(each, TopicLogger)):
+            table, is_a_table = logger.declaration(), isinstance(logger, FileLogger)
+            if is_a_table and draw.random() < 0.25:
+                continue
+            logger.is_declared = True
+            # A lost folder takes the held lines along.
+            way = "right" if self._loses_folder else draw.choice(["right", "right", "late", "wrong"])
+            if way == "late" and ("topic" in table or is_a_table):
+                self._mends[draw.randrange(RECORDS)].append(logger)
+                continue
+            if way == "wrong":
+                self._mends[draw.randrange(RECORDS)].append(logger)
+                faults = [{"time_column": "Zeit"}, {"separator": "|"} if is_a_table else {"records": "none"}]
+                table |= draw.choice(faults)
+            self._sources[logger.name], logger.source = table, None
+        self._fast = None if self._is_autumn else draw.choice(self.loggers)
+
     def _site(self, zeros, low, channels):
         self._sites += 1
-        return _site(self._folder / f"site-{self._sites}", zeros, self._round_s, low, channels)
+        return _site(self._folder / f"site-{self._sites}", zeros, self._round_s, low, channels, self._sources)
 
     def _next_site(self, since_s=0):
         terms = {name: self._zeros[name] for name in self._listed}, self._low, self._channels
@@ -106,10 +142,8 @@ class Trial:
     def _values(self, logger, record):
         """No two are alike. The first few show their logger's decimal mark, and all do if it may be lost."""
         steps = {name: 600_000 + 200 * record + self._draw.randrange(200) for name in logger.sensors}
-        return {
-            name: (each + 600_000 * (record < SHOWING or self._loses_folder)) / PER_UNIT
-            for name, each in steps.items()
-        }
+        shows = (record < SHOWING or self._loses_folder) and not hasattr(logger, "is_declared")
+        return {name: (each + 600_000 * shows) / PER_UNIT for name, each in steps.items()}
 
     def _record(self, logger, record, lag_s):
         draw, at = self._draw, self._start_s + record * self._round_s - lag_s
@@ -126,20 +160,29 @@ class Trial:
             else:
                 lines, is_held = logger.unfit(at, false)
             self._unfit += is_held
-        return lines + logger.lines(at, values)
+        lines += logger.lines(at, values)
+        for part in (4, 3) if logger is self._fast and record else ():
+            steps = dict.fromkeys(logger.sensors, 1_300_000 + 10 * record + part)
+            self.truth |= dict.fromkeys(steps.items(), later := at + self._round_s // part)
+            self._spares |= steps.items()
+            lines += logger.lines(later, {name: each / PER_UNIT for name, each in steps.items()})
+        return lines
 
     def play(self):
         draw, sources = self._draw, dict.fromkeys(each.source for each in self.loggers if each.source)
         if self._works:
             (self._folder / "meters").mkdir()
             sources[self._folder / "meters"] = None
-        bench = self.bench = Bench(self._folder / "feed", self._next_site(), *sources, now_s=self._start_s)
+        bench = self.bench = Bench(
+            self._folder / "feed", self._next_site(), *sources, now_s=self._start_s, connects=False
+        )
         with closing(bench):
             waiting, back_at = defaultdict(list), defaultdict(int)
             # Where a clock is set back, a second record for a round looks like that of autumn's second hour.
             may_step = not (self._is_autumn or self._loses_folder)
             steps = {
-                x: (draw.randrange(8, 30), draw.choice([0, 0, 20, 30, 70]) * may_step) for x in self.loggers
+                x: (draw.randrange(8, 30), draw.choice([0, 0, 20, 30, 70]) * may_step * (x is not self._fast))
+                for x in self.loggers
             }
             bench.run()
             backup, down_until, self._snapshot = bench.backup(), 0, bench.snapshot()
@@ -155,6 +198,9 @@ class Trial:
                         logger.deliver(waiting.pop(logger), bench, is_last)
                         if draw.random() < 0.12:
                             logger.rotate(bench)
+                for logger in self._mends.pop(record, ()):
+                    self._sources[logger.name] = logger.declaration()
+                    self._revise()
                 if self._works:
                     self._work(record, waiting, is_last)
                 if record and draw.random() < 0.08:
@@ -318,7 +364,9 @@ class Trial:
             found |= {(name, ("no reading", verdict.time_ms)) for name in blank}
             assert not verdict.covered or found - judged, f"a verdict only repeats {sorted(found, key=str)}"
             judged |= found
-        lost = sorted(each for each in self.truth.keys() - judged if self._is_due(*each, revisions)[0])
+        lost = sorted(
+            each for each in self.truth.keys() - judged - self._spares if self._is_due(*each, revisions)[0]
+        )
         assert not lost, f"{len(lost)} records were not judged, such as {lost[:4]}; {bench.warning}"
         held = re.search(r"site is revised: (\d+)", bench.warning)
         assert int(held[1] if held else 0) >= self._unfit, f"of {self._unfit} unfit lines: {bench.warning}"

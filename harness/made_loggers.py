@@ -47,6 +47,19 @@ class FileLogger:
     def __repr__(self):
         return repr({key: each for key, each in vars(self).items() if isinstance(each, str | bool)})
 
+    def declaration(self):
+        own = [f"{self._folder}/{self.name}*", *[f"{self._folder}/old/*"] * (self._place == "file")]
+        table = {"paths": own, "separator": self._separator, "decimal_mark": self._mark, "time_zone": ZONE}
+        table["date_order"] = "mdy" if self._clock is CLOCKS["mdy"] else "dmy"
+        return (
+            table
+            | {
+                "toa5": {"format": "toa5", "ignore": ["RECORD"]},
+                "wide": {"spare": ["H*"]},
+                "long": {"sensor_column": "sensor", "value_column": "value"},
+            }[self._form]
+        )
+
     @property
     def has_record(self):
         return not (self._is_new or self._unwritten)
@@ -115,7 +128,7 @@ class FileLogger:
         if self._place == "drops" or self._unwritten or self._is_new or not path.exists():
             return
         # Until the feed has seen a record under this name, it only warns of such a copy.
-        if self._rotation in ("numbered", "olddir", "link") and not self.is_seen:
+        if self._rotation in ("numbered", "olddir", "link") and self.source and not self.is_seen:
             return
         self._files, self._is_new = number, True
         copy = path.with_name(

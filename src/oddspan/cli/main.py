@@ -19,6 +19,7 @@ from oddspan.cli import (
     operate,
     sites,
     snapshots,
+    sources,
     spool,
     store,
     tuning,
@@ -30,7 +31,14 @@ from oddspan.launch import lifeline
 
 COMMANDS: Final[dict[str, list[Callable[..., None]]]] = {
     "Play a site": [cluster.demo, cluster.run, cluster.up],
-    "Prepare a site": [sites.new, sites.check, sites.import_toa5, tuning.calibrate, tuning.tune],
+    "Prepare a site": [
+        sites.new,
+        sites.check,
+        sites.import_toa5,
+        sources.add_source,
+        tuning.calibrate,
+        tuning.tune,
+    ],
     "Read results": [client.watch, client.export, client.report, snapshots.snapshot],
     "Look into the mesh": [mesh.links, mesh.routes, mesh.missing, mesh.batteries],
     "Change a running site": [

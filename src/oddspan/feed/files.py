@@ -17,7 +17,17 @@ from typing import IO, Final
 
 from msgspec import Struct, field, msgpack, structs
 
-from oddspan.feed.globs import Files, Listed, Watch, glob_of, matching, similar, unnumbered, unrotated
+from oddspan.feed.globs import (
+    Files,
+    Listed,
+    Watch,
+    glob_of,
+    kind_of,
+    matching,
+    similar,
+    unnumbered,
+    unrotated,
+)
 from oddspan.feed.listing import FileListing, Key, how_to_read
 from oddspan.feed.notices import Notices
 from oddspan.feed.sources import Wiring
@@ -60,6 +70,10 @@ class Cursor(Struct):
 
     def mark_in(self, file: IO[bytes]) -> bytes:
         return mark_of(file, self.offset, self.line_bytes)
+
+    def links_to_kin_of(self, name: str, path: str) -> bool:
+        """Whether its own `name` is a link to a file that differs from this `path` only in its numbers."""
+        return kind_of(name) != kind_of(os.fsdecode(self.target)) == kind_of(path)
 
 
 class FileSources:
@@ -290,7 +304,7 @@ class FileSources:
             cursor
             for (other, name), cursor in self._cursors.items()
             if goes_on and not own and (other, cursor.source) == (layer, source)
-            if watch.rank == 1 or unrotated(name) == unrotated(path)
+            if watch.rank == 1 or unrotated(name) == unrotated(path) or cursor.links_to_kin_of(name, path)
         ]
         return own or max(kin, key=lambda each: each.modified_ns, default=None)
 

@@ -104,6 +104,7 @@ class ColumnLayout:
         self._renamed = Index([*declared.sensors, *declared.thermometers], "name", "its declaration")
         self.plan = lru_cache(KEPT_PLANS)(self._planned)
         self.notices: list[str] = []
+        self.spare_names: list[str] = []
         self.fed: set[str] = set()
         self.mark = zlib.crc32(repr((header.cells, header.logger)).encode())
         usual = ReadingsSettings() if declared.name else site.of_temperatures if self._layer else site
@@ -234,7 +235,9 @@ class ColumnLayout:
         if any(map(self.ignores, [*names, name.rpartition(" (")[0] or name, re.split(r"[.\[]", name)[0]])):
             return
         if is_a_sensor or any(name == x or fnmatchcase(name, x) for x in self.declared.spare):
-            fault = Fault(f"{self._roster.index.why_not(name)}; {self._how_to_pass(name)}", (column,))
+            self.spare_names += [name] * (not is_a_sensor)
+            cure = f"if it is another's name, {how_to_set('sensors')}; " * bool(self.declared.name)
+            fault = Fault(f"{self._roster.index.why_not(name)}; {cure}{self._how_to_pass(name)}", (column,))
         elif not name:
             cure = how_to_add(self._stated, headings={column + 1: ""})
             fault = Fault(f"column {column + 1} has no heading; to pass it over, {cure}")

@@ -292,8 +292,8 @@ class MqttSource:
         # MQTT 3.1.1 sends each retained message again at each subscription.
         is_old = message.retain and self._is_resumed and client.protocol != MQTTProtocolVersion.MQTTv5
         is_own = not (is_old or any(topic_matches_sub(each, topic) for each in self._others))
-        piece = Piece(self._session.layer, topic, MESSAGE, 1, bytes(message.payload)) if is_own else None
-        self._arrived.append(_Arrival(piece, self._connection, message.mid, message.qos))
+        piece = Piece(self._session.layer, topic, MESSAGE, 1, bytes(message.payload), self._session.source)
+        self._arrived.append(_Arrival(piece if is_own else None, self._connection, message.mid, message.qos))
         if not message.qos:
             self._doubts.add("messages come with QoS 0, which are lost while the feed is away; use QoS 1")
         if len(self._arrived) == 1:

@@ -120,6 +120,11 @@ class PieceReader:
         self._loggers, self._autumn = Loggers(spool), AutumnHours(spool)
         self._tidy_s = 0.0
 
+    @property
+    def spare_names(self) -> list[str]:
+        """The columns of the latest tables that are no sensors', and are held alone."""
+        return [*{name: None for layout in self._pins.layouts.values() for name in layout.spare_names}]
+
     def read(self, stage: Stage, now_us: int, is_sure: bool) -> tuple[list[SourcedRecords], bool]:
         """Some records, and whether more wait. Store them in the same transaction.
 
@@ -148,7 +153,7 @@ class PieceReader:
         if by_time and time.monotonic() >= self._tidy_s:
             self._tidy_s = time.monotonic() + TIDY_S
             self._heads.tidy()
-        return deliveries, size >= STEP_BYTES[stage] or (self._is_again and bool(pinned))
+        return deliveries, size >= STEP_BYTES[stage] or bool(pinned)
 
     def _together(self, pieces: list[Piece], came_us: int | None) -> list[SourcedRecords]:
         self._places: list[tuple[_Part, int]] = []
@@ -302,7 +307,7 @@ class PieceReader:
 
     def _habits(self, part: _Part, layout: ColumnLayout, sample: Iterable[Sequence[Cell]]) -> HabitsOf:
         """Few cells need them. A declared source learns none."""
-        if part.declared:
+        if part.declared and part.declared.name:
             return Habits
         piece, found = part.piece, list[Habits]()
 
@@ -317,7 +322,11 @@ class PieceReader:
                 form = [*layout.header.logger, *layout.headings]
                 found.append(
                     self._loggers.habits(
-                        piece.layer, piece.source or piece.origin, layout.declared.separator, form, known
+                        piece.layer,
+                        piece.origin if piece.stream == MESSAGE else piece.source or piece.origin,
+                        layout.declared.separator,
+                        form,
+                        known,
                     )
                 )
             return found[0]

@@ -9,7 +9,6 @@ from collections.abc import Callable, Sequence
 from functools import cache, lru_cache
 from typing import Final
 
-import tomli_w
 from msgspec import msgpack
 
 from oddspan.feed.layout import ColumnLayout, Header
@@ -19,7 +18,7 @@ from oddspan.feed.propose import A_STAMP, ProposedForm, Proposer
 from oddspan.feed.rosters import LiveRoster
 from oddspan.feed.sources import Wiring
 from oddspan.feed.spool import MESSAGE, FeedSpool, Layer, Piece
-from oddspan.site.settings import Declaration
+from oddspan.site.settings import Declaration, as_toml
 
 log = logging.getLogger(__name__)
 
@@ -44,7 +43,7 @@ class Pins:
             lambda *key: hashlib.sha256(repr((key, self._proposer(*key).usual)).encode()).digest()[:8]
         )
         self._pinned: dict[tuple[object, ...], ProposedForm] = {}
-        self._layouts: dict[tuple[int, Header], ColumnLayout] = {}
+        self.layouts: dict[tuple[int, Header], ColumnLayout] = {}
         self._bare: dict[int, ProposedForm] = {}
 
     def declared(self, piece: Piece) -> Declaration | None:
@@ -58,15 +57,15 @@ class Pins:
         self, declared: Declaration, header: Header, doubts: dict[int, str] | None = None
     ) -> ColumnLayout:
         """Like tables share one, as thousands of columns take long."""
-        if not (layout := self._layouts.pop(key := (id(declared), header), None)):
+        if not (layout := self.layouts.pop(key := (id(declared), header), None)):
             layout = ColumnLayout(declared, header, self._roster, doubts)
             if header.logger:
                 layout.fed = self._spool.recall(name := f"sensors of {[*header.logger]}", set[str]) or set()
                 layout.plan(None, "")
                 self._spool.remember(name, layout.fed)
-        self._layouts[key] = layout
-        if len(self._layouts) > KEPT_LAYOUTS:
-            del self._layouts[next(iter(self._layouts))]
+        self.layouts[key] = layout
+        if len(self.layouts) > KEPT_LAYOUTS:
+            del self.layouts[next(iter(self.layouts))]
         return layout
 
     def of_table(self, piece: Piece, lines: Sequence[str]) -> ProposedForm:
@@ -113,14 +112,5 @@ class Pins:
             (*(key := self._key(piece, form)), msgpack.encode(proposal)),
         )
         self._pinned[key] = proposal
-        log.info(
-            "%s is not declared, and is read as: %s",
-            piece.origin,
-            "; ".join(as_toml(proposal.declared).splitlines())[:2000],
-        )
+        log.info("%s is not declared, and is read as %.2000s", piece.origin, as_toml(proposal.declared.table))
         return proposal
-
-
-def as_toml(declared: Declaration) -> str:
-    table = declared.table | {"headings": {str(n): x for n, x in (declared.stated.headings or {}).items()}}
-    return tomli_w.dumps({key: each for key, each in table.items() if each != {}})

@@ -93,8 +93,8 @@ def _sum(base: float, own: float) -> float:
 
 class Preset(NamedTuple):
     records_of: Callable[[Any], Records]
-    sign: str
-    """A key by which its messages are known."""
+    fits: Callable[[dict[str, Any]], bool]
+    """Whether a sample's first object is of this format."""
     columns: dict[str, Any]
     """The settings that a declaration may leave out."""
     envelope: tuple[str, ...] = ()
@@ -121,10 +121,14 @@ _OF_AN_UPLINK: Final = (
     ("received_at", "device", "device_eui"),
 )
 PRESETS: Final = {
-    "chirpstack": Preset(_chirpstack, "deviceInfo", *_OF_AN_UPLINK),
-    "things-stack": Preset(_things_stack, "end_device_ids", *_OF_AN_UPLINK),
-    "csijson": Preset(_csijson, "head", {"time_column": "TIMESTAMP"}),
+    "chirpstack": Preset(_chirpstack, lambda keys: "deviceInfo" in keys, *_OF_AN_UPLINK),
+    "things-stack": Preset(_things_stack, lambda keys: "end_device_ids" in keys, *_OF_AN_UPLINK),
+    "csijson": Preset(
+        _csijson, lambda keys: "head" in keys or "clientId" in keys, {"time_column": "TIMESTAMP"}
+    ),
     "senml": Preset(
-        _senml, "bn", {"time_column": "t", "sensor_column": "n", "value_column": "v", "unit_column": "u"}
+        _senml,
+        lambda keys: "bn" in keys or "n" in keys,
+        {"time_column": "t", "sensor_column": "n", "value_column": "v", "unit_column": "u"},
     ),
 }

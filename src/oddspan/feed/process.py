@@ -253,12 +253,12 @@ class Feed:
             self._chart(history)
 
     def read(self, now_s: float) -> bool:
-        """Returns whether more records wait. New ones go before those that have been held."""
+        """Returns whether more records wait. Held lines are read in small steps, beside new ones."""
         now_us, is_sure = round(now_s * SECOND_US), self._is_sure(now_s)
         with self._spool.transaction():
+            again, self.is_behind = self._pieces.read(Stage.AGAIN, now_us, is_sure)
             records, more = self._pieces.read(Stage.NEW, now_us, is_sure)
-            again, self.is_behind = ([], True) if more else self._pieces.read(Stage.AGAIN, now_us, is_sure)
-            for layer, taken, late_s in records + again:
+            for layer, taken, late_s in again + records:
                 self._rounds.cells.take(layer, taken, now_s, late_s)
         self._held.tell()
         return more or (self.is_behind and bool(again))

@@ -67,10 +67,17 @@ class _Found(Struct):
 class Proposer:
     """A wide record's `temperature` is that of all its sensors if it `shares_warmth`."""
 
-    def __init__(self, roster: LiveRoster, layer: Layer, shares_warmth: bool = True) -> None:
+    def __init__(
+        self,
+        roster: LiveRoster,
+        layer: Layer,
+        shares_warmth: bool = True,
+        given: ReadingsSettings | None = None,
+    ) -> None:
         self._roster, self._layer, self._shares_warmth = roster, layer, shares_warmth
         site = roster.site.settings.readings
         own = site.of_temperatures if layer else site
+        own = structs.replace(own, **{x: y for x, y in structs.asdict(given or own).items() if y is not None})
         self.usual = structs.replace(own, interval_seconds=None, due_seconds=None, temperatures=None)
         self._plain = structs.replace(self.usual, **dict.fromkeys(LAYOUT))
 
@@ -216,7 +223,9 @@ class Proposer:
         others = [x for x in others if x not in (sensor, value, unit, warmth, *(stated.ignore or ()))]
         ignore = [x for x in others if x in unused or _is_an_aside(x)]
         quantities = ["temperature"] if self._layer else [each.name for each in self._roster.site.channels]
-        only: dict[str, list[Any]] = {x: quantities for x in others if _A_QUANTITY.search(x.casefold())}
+        only: dict[str, list[Any]] = {
+            x: quantities for x in others if _A_QUANTITY.search(x.casefold()) or cells[x] in quantities
+        }
         only |= {x: _GOOD for x in others if _A_QUALITY.search(x.casefold())}
         only = {x: only[x] for x in others if x in only and x not in ignore}
         flags = [x for x in others if x not in (*ignore, *only) and _may_be_a_flag(x, cells[x])]

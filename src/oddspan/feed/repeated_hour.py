@@ -67,7 +67,9 @@ class AutumnHours:
         return time_us
 
     def _last(self, whose: str, line: Passage) -> tuple[int, str]:
-        return max(self._lasts.get(f"{line.is_again} {x} {whose}", (0, "")) for x in (True, line.is_sound))
+        """A new line also follows those that had been held."""
+        keys = (f"{x} {y} {whose}" for x in (True, line.is_again) for y in (True, line.is_sound))
+        return max(self._lasts.get(key, (0, "")) for key in keys)
 
     def _is_later(self, first_us: int, second_us: int, line: Passage, had: list[tuple[bool, int]]) -> bool:
         """`had` has the writer's lines of this time: whether each was the same as this one, and its time."""

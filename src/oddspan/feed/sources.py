@@ -139,14 +139,24 @@ class Wiring:
         return f"[sources.{declared.name}]"
 
     def owner(self, origin: str, is_a_topic: bool, source: str) -> str:
-        """The name of the declared source that has this file or topic, if any. The first that fits counts."""
-        for each in self.declared:
-            if is_a_topic:
-                if each.topic and topic_matches_sub(Broker.at(each.topic).topic, origin):
-                    return each.name
-            elif any(fits(os.path.abspath(origin), pattern) for pattern in self.globs(each)):
-                return each.name
-        return next((each.name for each in self.declared if self.source_of(each) == source), "")
+        """The name of the declared source that has this topic or file, if any. The closest fit counts."""
+        if is_a_topic:
+            brokers = ((x, Broker.at(x.topic)) for x in self.declared if x.topic)
+            own = [(x, at.topic) for x, at in brokers if topic_matches_sub(at.topic, origin)]
+            own = [
+                (x, topic)
+                for x, topic in own
+                if "://" not in source or _place(source) == _place(x.topic or "")
+            ]
+        else:
+            own = [
+                (x, each)
+                for x in self.declared
+                for each in self.globs(x)
+                if fits(os.path.abspath(origin), each)
+            ]
+        own = own or [(x, "") for x in self.declared if self.source_of(x) == source]
+        return max(own, key=lambda each: len(re.sub(r"[*?#+]", "", each[1])))[0].name if own else ""
 
     def is_sole(self, layer: Layer) -> bool:
         """Whether one file is its only undeclared source, so that all of `[readings]` is meant for that."""

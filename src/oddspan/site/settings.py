@@ -234,7 +234,7 @@ def suggest(word: str, known: Iterable[str], cutoff: float = 0.6) -> str:
 
 def how_to_set(*keys: str, **values: object) -> str:
     """The end of a message about something that a file cannot show. `import-toa5` has options for a few."""
-    first, lines = next(iter((*keys, *values))), [f"{key} = {_as_toml(each)}" for key, each in values.items()]
+    first, lines = next(iter((*keys, *values))), [f"{key} = {as_toml(each)}" for key, each in values.items()]
     advice = f"set {' and '.join([*keys, *lines])} in site.toml's [readings]"
     if first in ("encoding", "date_order", "time_zone", "decimal_mark"):
         return f"{advice}, or import with --{first.replace('_', '-')}"
@@ -248,10 +248,16 @@ def how_to_add(stated: ReadingsSettings, **more: Any) -> str:
     return how_to_set(**{key: had | added if isinstance(added, dict) else had + added})
 
 
-def _as_toml(value: object) -> str:
+def as_toml(value: object) -> str:
     if isinstance(value, dict):
-        return "{" + ", ".join(f"{_as_toml(key)} = {_as_toml(each)}" for key, each in value.items()) + "}"
-    return json.dumps(value, ensure_ascii=False).removesuffix(".0")
+        return "{" + ", ".join(f"{as_toml(key)} = {as_toml(each)}" for key, each in value.items()) + "}"
+    if isinstance(value, list | tuple):
+        return f"[{', '.join(map(as_toml, value))}]"
+    return json.dumps(value, ensure_ascii=False, default=_plain).removesuffix(".0")
+
+
+def _plain(value: object) -> float | str:
+    return float(value) if isinstance(value, Decimal) else str(value)
 
 
 def time_zone(name: str) -> tzinfo:

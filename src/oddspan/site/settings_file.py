@@ -257,10 +257,16 @@ def _feed(path: Path, table: Any) -> FeedSettings:
 def _sources(path: Path, tables: Any) -> tuple[Declaration, ...]:
     if not isinstance(tables, dict):
         raise UserError(f"{path}: each source needs a table of its own, such as [sources.pier]")
-    return tuple(declaration(f"{path}: [sources.{name}]", name, table) for name, table in tables.items())
+    found = tuple(declaration(f"{path}: [sources.{name}]", name, table) for name, table in tables.items())
+    if len({*(clients := [each.client_id for each in found if each.client_id])}) < len(clients):
+        raise UserError(
+            f"{path}: each source needs its own client_id, as a broker admits one client of a name"
+        )
+    return found
 
 
-def declaration(where: str, name: str, table: Any) -> Declaration:
+def partial_declaration(where: str, name: str, table: Any) -> Declaration:
+    """Each setting is checked by itself."""
     own = [key for key in Declaration.__struct_fields__ if key not in ("name", "stated")]
     shared = [key for key in ReadingsSettings.__struct_fields__ if key not in _OF_A_SITE]
     section = _Section(where, table, " ".join(own + shared))
@@ -269,7 +275,9 @@ def declaration(where: str, name: str, table: Any) -> Declaration:
     for key in "paths", "header", "spare":
         given[key] = tuple(section.listed(key, "a list of texts in quotes", str) or ())
     sensors = section.lists("sensors", '{"Strain(1)" = "H1"}', str)
-    found = Declaration(
+    if any(len(each) != 1 for each in sensors.values()):
+        raise UserError(f"{where} sensors must give one sensor for each name")
+    return Declaration(
         name,
         whole_files=section.flag("whole_files"),
         late_seconds=section.number("late_seconds", 0, 10**6),
@@ -277,12 +285,16 @@ def declaration(where: str, name: str, table: Any) -> Declaration:
         quantity=section.choice("quantity", "readings", "temperatures"),
         separator=section.text("separator", ","),
         unit=section.text("unit", ""),
-        sensors={key: each[0] for key, each in sensors.items() if len(each) == 1},
+        sensors={key: each[0] for key, each in sensors.items()},
         thermometers=section.lists("thermometers", '{"T1" = ["H1", "H2"]}', str),
         only=section.lists("only", '{quality = "good"}', str, int, Decimal, bool),
         stated=readings_settings(where, {key: x for key, x in section.values.items() if key in shared}),
         **given,
     )
+
+
+def declaration(where: str, name: str, table: Any) -> Declaration:
+    found = partial_declaration(where, name, table)
     is_a_table, by_number = found.format in TABLE_FORMATS, int in map(type, found.stated.time_column or ())
     is_preset = not is_a_table and found.format != "json"
     for is_so, rule in (
@@ -290,7 +302,6 @@ def declaration(where: str, name: str, table: Any) -> Declaration:
         (bool(found.paths) != bool(found.topic), "needs either paths or a topic"),
         (all(found.paths) and "\0" not in "".join(found.paths), "has a path that no file can have"),
         (len(found.separator) == 1 and found.separator not in '"\r\n', "separator must be one character"),
-        (len(found.sensors) == len(sensors), "sensors must give one sensor for each name"),
         (not (found.records and is_a_table), "records is for JSON; set format"),
         (is_a_table or not by_number, "time_column must name a key"),
         (not by_number or found.header or found.stated.header_row, "needs header_row for that time_column"),
