@@ -55,3 +55,8 @@ def test_no_restore_gives_a_reading_another_round_s_zero_or_leaves_it_waiting(tm
 @pytest.mark.parametrize("seed", range(40))
 def test_no_damaged_file_or_message_ends_the_feed_or_costs_a_later_record(tmp_path, seed):
     damage(seed, tmp_path)
+
+
+@pytest.mark.parametrize("seed", [4, 13, 33, *range(200, 217)])
+def test_each_record_of_declared_and_fast_loggers_is_judged_once_or_held(tmp_path, seed):
+    Trial(seed, tmp_path, works=seed % 4 > 0, setbacks=seed % 3 > 0, declared=True).play()

@@ -40,6 +40,14 @@ def test_a_faulty_declaration_is_refused_with_its_cause(lines, cause):
     assert cause in str(refusal.value)
 
 
+def test_two_sources_of_one_broker_cannot_share_a_client_id():
+    sources = "".join(
+        f'[sources.{x}]\ntopic = "mqtt://b/{x}"\nclient_id = "feed"\n' for x in ("pier", "deck")
+    )
+    with pytest.raises(UserError, match="needs another client_id"):
+        parse_settings(CHANNEL + sources, Path("site.toml"))
+
+
 def test_a_revision_says_what_it_changes_of_the_sources(tmp_path):
     before = wired_site(tmp_path / "a", more='[sources.pier]\npaths = "a"\n[sources.deck]\npaths = "b"')
     after = wired_site(tmp_path / "a", more='[sources.pier]\npaths = "a"\ndate_order = "dmy"')

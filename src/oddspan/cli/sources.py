@@ -14,7 +14,7 @@ from oddspan.cli.text import printable
 from oddspan.errors import UserError
 
 if TYPE_CHECKING:
-    from oddspan.feed.sample import Preview
+    from oddspan.feed.sample import SampleReading
     from oddspan.site.model import Site
 
 SHOWN_RECORDS: Final = 5
@@ -68,7 +68,7 @@ def add_source(
 
 def _proposed(site: "Site", sample: Path, name: str, given: dict[str, Any]) -> str | None:
     """Shows the declaration and what it reads. Returns site.toml with it, if it reads any record."""
-    from oddspan.feed.sample import Sample
+    from oddspan.feed.sample import SourceSample
     from oddspan.site.brokers import Broker
     from oddspan.site.settings import as_toml
     from oddspan.site.settings_file import parse_settings, partial_declaration
@@ -80,7 +80,7 @@ def _proposed(site: "Site", sample: Path, name: str, given: dict[str, Any]) -> s
     stated, path = partial_declaration("--set", "", given), site.paths["site.toml"]
     topic = stated.topic and re.sub("[#+]", lambda _: sample.stem, Broker.at(stated.topic).topic)
     try:
-        reader = Sample(site, sample, topic, stated)
+        reader = SourceSample(site, sample, topic, stated)
         own = as_lines({key: given[key] for key in given if key in ("topic", "paths")} | reader.proposal())
     except UserError as error:
         _note(f"{sample}: {str(error).replace('readings.csv', 'it')}")
@@ -107,7 +107,7 @@ def _setting(text: str) -> tuple[str, Any]:
         return key, value
 
 
-def _show(preview: "Preview") -> None:
+def _show(preview: "SampleReading") -> None:
     from oddspan.site.formats.times import as_datetime
 
     count = len({sensor for _, _, sensor, _ in preview.records})

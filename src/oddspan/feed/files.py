@@ -73,7 +73,9 @@ class Cursor(Struct):
 
     def links_to_kin_of(self, name: str, path: str) -> bool:
         """Whether its own `name` is a link to a file that differs from this `path` only in its numbers."""
-        return kind_of(name) != kind_of(os.fsdecode(self.target)) == kind_of(path)
+        target = os.fsdecode(self.target)
+        is_beside = os.path.dirname(target) == os.path.realpath(os.path.dirname(path))
+        return is_beside and kind_of(name) != kind_of(target) == kind_of(path)
 
 
 class FileSources:
@@ -303,8 +305,9 @@ class FileSources:
         kin = [
             cursor
             for (other, name), cursor in self._cursors.items()
-            if goes_on and not own and (other, cursor.source) == (layer, source)
-            if watch.rank == 1 or unrotated(name) == unrotated(path) or cursor.links_to_kin_of(name, path)
+            if goes_on and not own and other == layer
+            if cursor.links_to_kin_of(name, path)
+            or (cursor.source == source and (watch.rank == 1 or unrotated(name) == unrotated(path)))
         ]
         return own or max(kin, key=lambda each: each.modified_ns, default=None)
 

@@ -33,7 +33,7 @@ from oddspan.site.settings import JSON_FORMATS, Declaration
 SAMPLE_CHARS: Final = 1 << 20
 
 
-class Preview(NamedTuple):
+class SampleReading(NamedTuple):
     records: list[tuple[int, int, str, float]]
     """Each one's time, layer, sensor and value."""
     causes: list[str]
@@ -43,7 +43,7 @@ class Preview(NamedTuple):
     spare: list[str]
 
 
-class Sample:
+class SourceSample:
     """It is a message if it has a `topic`. `given` has the settings that the user has stated."""
 
     def __init__(self, site: Site, path: Path, topic: str | None, given: Declaration) -> None:
@@ -144,7 +144,7 @@ class Sample:
         }
         return {name: keys[0] for name, keys in found.items() if keys}
 
-    def read(self, declared: Declaration) -> Preview:
+    def read(self, declared: Declaration) -> SampleReading:
         """One that has no name is read as a proposal is."""
         with TemporaryDirectory() as folder, closing(FeedSpool(Path(folder))) as spool:
             notices, now_s = Notices(), time.time()
@@ -163,7 +163,7 @@ class Sample:
             causes = [f"{each.cause} ({each.lines:,} held)" for each in by_cause(spool).values()]
             habits = [msgpack.decode(x, type=Habits) for (x,) in spool.db.execute("SELECT body FROM habits")]
             warnings = [notices.summary.removeprefix("the feed says: ")] if notices.summary else []
-            return Preview(
+            return SampleReading(
                 sorted(records, key=lambda each: each[0]),
                 causes + warnings,
                 _shown(habits),

@@ -113,6 +113,8 @@ class FeedSettings(Struct, frozen=True):
     """How long after its time a round waits for records that it lacks."""
     save_values: bool = True
     """Otherwise a round keeps only the values of listed and watched sensors, as on a mesh."""
+    carry_seconds: float = 3600
+    """For so long a sensor's last reading stands in for a missing one, as a peer of the others."""
 
 
 class Learning(Struct, frozen=True):

@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import Any, Final
 
 import jmespath
+from msgspec import structs
 
 from oddspan.detect.limits import LIMIT_NAMES, Limit, Limits
 from oddspan.errors import UserError
@@ -250,18 +251,21 @@ def _alarms(path: Path, table: Any) -> AlarmSettings:
 
 
 def _feed(path: Path, table: Any) -> FeedSettings:
-    section = _Section(f"{path}: [feed]", table, "late_seconds save_values")
-    return FeedSettings(section.number("late_seconds", 0, 10**6), section.flag("save_values", True))
+    section = _Section(f"{path}: [feed]", table, "late_seconds save_values carry_seconds")
+    own = FeedSettings(section.number("late_seconds", 0, 10**6), section.flag("save_values", True))
+    carry_seconds = section.number("carry_seconds", 0, 10**6)
+    return own if carry_seconds is None else structs.replace(own, carry_seconds=carry_seconds)
 
 
 def _sources(path: Path, tables: Any) -> tuple[Declaration, ...]:
     if not isinstance(tables, dict):
         raise UserError(f"{path}: each source needs a table of its own, such as [sources.pier]")
     found = tuple(declaration(f"{path}: [sources.{name}]", name, table) for name, table in tables.items())
-    if len({*(clients := [each.client_id for each in found if each.client_id])}) < len(clients):
-        raise UserError(
-            f"{path}: each source needs its own client_id, as a broker admits one client of a name"
-        )
+    owners: dict[object, str] = {}
+    for each in found:
+        key = (Broker.at(each.topic)[1:3], each.client_id) if each.topic and each.client_id else each.name
+        if (other := owners.setdefault(key, each.name)) != each.name:
+            raise UserError(f"{path}: [sources.{each.name}] needs another client_id than [sources.{other}]")
     return found
 
 
