@@ -36,12 +36,15 @@ def heard(begin, more, *messages, topic="pier/up", **options):
         ),
         (
             f'format = "chirpstack"\n{LORA}sensor_column = "device_eui"\n'
-            'sensors = {{00aa00bb00cc0001 = "H1"}}',
+            'sensors = {00aa00bb00cc0001 = "H1"}',
             chirpstack("node", TIME, WARM),
         ),
         (
             'format = "senml"\nsensors = {"p:1" = "H1"}\nthermometers = {"p:t" = "H1"}',
-            [{"bn": "p:", "bt": UNIX + 9, "n": "t", "t": -9, "u": "Cel", "v": 20}, {"bv": 700, "n": "1", "t": -9, "v": 1}],
+            [
+                {"bn": "p:", "bt": UNIX + 9, "n": "t", "t": -9, "u": "Cel", "v": 20},
+                {"bv": 700, "n": "1", "t": -9, "v": 1},
+            ],
         ),
         (
             'format = "json"\nsensor_column = "_topic[-1]"\nvalue_column = "a.mv || a.ue"\n'
