@@ -8,7 +8,6 @@ from contextlib import closing
 import msgspec
 import pytest
 
-from harness.known import known_issue, symptom
 from harness.web.alarms import ALARM, busy_log, post, states
 from harness.web.fake import Cluster, FakeBackend, Log, decide, save_findings, served
 from harness.web.helpers import answered, bridge, eventually, get, http, small_site
@@ -111,15 +110,16 @@ def test_a_start_without_a_snapshot_judges_only_the_rounds_since_the_last_checkp
         assert answered(f"{url}/api/sensor?name=S4") == history
 
 
-@known_issue("checkpoints are spaced by rounds, however many outliers those list")
 def test_a_standing_flood_leaves_a_start_without_a_snapshot_little_to_judge(tmp_path):
     log, flood = Log(small_site(tmp_path, 500)), range(500)
     log.save(outliers=flood, top=[], times=210)
     save_findings(log).close()
+    log.save(outliers=flood, top=[], times=10)
+    save_findings(log).close()
+    assert len([each for each in log.notes_of(Findings) if each.state]) == 1
     checkpoint = max(each.end.rounds if each.state else 0 for each in log.notes_of(Findings))
     listings = len(flood) * (log.tip.rounds - checkpoint)
-    with symptom():
-        assert listings <= 100_000  # So many take a few seconds.
+    assert listings <= 100_000  # So many take a few seconds.
 
 
 def test_judges_that_begin_at_checkpoints_find_what_an_unbroken_one_does(tmp_path, monkeypatch):

@@ -87,6 +87,8 @@ class IndexProgress(Struct):
     """The checkpoint from which the judge has come."""
     overruled: bool = False
     """The saved alarms have overruled its own since the last checkpoint."""
+    listings: int = 0
+    """Of outliers, since then."""
     runs: Runs = field(default_factory=Runs)
     """Of the histories."""
     last_read: tuple[int, bytes] = 0, b""

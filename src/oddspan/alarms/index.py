@@ -32,6 +32,11 @@ from oddspan.site.model import Site
 
 CHECKPOINT_ROUNDS: Final = 2880
 """A start without a snapshot judges up to so many rounds. Fewer make the log grow faster."""
+CHECKPOINT_LISTINGS: Final = 100_000
+"""Or so many listings of outliers, which take a few seconds.
+
+A large checkpoint waits for half as many as it has bytes, and so adds under half to what the rounds take.
+"""
 
 _VERSION: Final = 45
 _RECALLED_DELAYS: Final = 8
@@ -152,8 +157,9 @@ class AlarmIndex(Episodes):
     @property
     def _owes_checkpoint(self) -> bool:
         filed, mark = self.progress.filed, self.memory.mark
-        since = filed.checkpoint[0].rounds if filed.checkpoint else 0
-        is_due = self.progress.overruled or mark.rounds - since >= CHECKPOINT_ROUNDS
+        last, state = filed.checkpoint or (LogPosition(), b"")
+        is_flood = self.progress.listings >= max(CHECKPOINT_LISTINGS, len(state) // 2)
+        is_due = self.progress.overruled or is_flood or mark.rounds - last.rounds >= CHECKPOINT_ROUNDS
         return is_due and mark.records > filed.mark.records
 
     def _findings(self, checkpoint: bool) -> Findings:
@@ -177,7 +183,7 @@ class AlarmIndex(Episodes):
             if filed.blocked:
                 break
             if findings and filed.checkpoint == (findings.end, findings.state):
-                self.progress.overruled = False
+                self.progress.overruled, self.progress.listings = False, 0
             if findings and self.converted:
                 if findings.end != self.converted.end:
                     raise Untrusted("another station has converted the log first")
@@ -211,7 +217,7 @@ class AlarmIndex(Episodes):
         progress.memory = (
             JudgeState.at(progress.filed.checkpoint[1]) if progress.filed.checkpoint else JudgeState()
         )
-        progress.unsaved, progress.began = [], progress.memory.mark
+        progress.unsaved, progress.began, progress.listings = [], progress.memory.mark, 0
         self._recall_shelves()
         if not progress.filed.has_marks:
             last = range(self.taken[0])[
@@ -234,6 +240,7 @@ class AlarmIndex(Episodes):
                 continue
             decision = Decision.decode(record.body, explained=False)
             judge.take_round(decision)
+            self.progress.listings += sum(len(channel.threshold) for channel in decision.channels)
             if self.histories.rounds == decision.round:
                 self.histories.take(decision, self._history.sites[decision.revision])
             self.progress.last_read = record.round + 1, record.digest
