@@ -1,5 +1,7 @@
 """The checker works out just the stations' alarms, and takes no event on trust."""
 
+import random
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -10,7 +12,7 @@ from harness.promises.history import History
 from harness.promises.truth import Truth
 from harness.promises.webhook import _of_rounds
 from harness.sites import edit_site, with_cells, write_site
-from harness.web.fake import decide_exactly, served
+from harness.web.fake import as_watched, decide_exactly, served
 from harness.web.helpers import answered, get, http, without
 from oddspan.site.load import load_site
 
@@ -227,3 +229,51 @@ def test_an_unlisted_alarm_may_rise_again_only_as_a_serious_spell_ends(record, a
         also(alarm, number, "raised")(also(alarm, 13, "acknowledged")(record[3])), key=lambda e: e["round"]
     )
     assert (number in episodes(history_of(record, events), record[0])[0][alarm].escalations) == may_rise
+
+
+def wandering(dice, rounds):
+    """Hangers flicker at the threshold, leap, slide, fail alike and are mended, under a day's heat."""
+    rng, numbers = np.random.default_rng(dice.randrange(2**32)), np.arange(rounds)
+    rows = 6000 + rng.normal(0, 20, (rounds, SENSORS)) + dice.choice([0, 900]) * np.sin(numbers / 30)[:, None]
+    for sensor in range(10):
+        times = sorted(dice.sample(range(rounds), 8))
+        levels = dice.choices([0, 0, 260, 500, -1500, -1500, 3000, 9000], k=8)
+        stairs = np.array([0, *levels])[np.searchsorted(times, numbers)]
+        offsets = dice.choice([stairs, stairs, np.interp(numbers, times, levels)])
+        rows[:, sensor] += offsets * (rng.random(rounds) < dice.choice([1, 1, 0.8, 0.45]))
+    return np.rint(rows)
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_the_checker_and_the_stations_agree_on_random_damage_amid_operators(tmp_path, seed):
+    dice, edits = random.Random(seed), [{"sensors": with_cells("zero", S1="300", S20="5")}, EDITS[80]]
+    rows, links = wandering(dice, ROUNDS), [(s, SENSORS) for s in range(SENSORS)]
+    folder = write_site(
+        tmp_path / "site", rows, links, channels={"strain": {"k": 2, "threshold": 200}}
+    ).folder
+    delays = "[alarms]\non_rounds = {}\noff_rounds = {}\n".format(*dice.choice([(3, 10), (2, 3), (5, 6)]))
+    site = load_site(edit_site(folder, folder, toml={"[channels": f"{delays}[channels"}))
+    revised = zip(
+        sorted(dice.sample(range(9, ROUNDS), 2)), dice.sample(edits, dice.randrange(3)), strict=False
+    )
+    drafts, sent = {n: edit_site(folder, tmp_path / str(n) / "site", **edit) for n, edit in revised}, []
+    with served(site, tmp_path) as cluster:
+        url = f"{cluster.urls[0]}/api"
+        for number, row in enumerate(rows):
+            if number in drafts:
+                cluster.revise(load_site(drafts[number], need_readings=False).files)
+            now, gone = cluster.site, dice.choice([[]] * 6 + [[(3, 5)], [(12, 16)]])
+            steps = np.rint((row - now.zeros(np.arange(SENSORS))) / now.channels[0].resolution)
+            decision = with_doubts(now, decide_exactly(now, number, steps, gone), steps)
+            cluster.save(replace(as_watched(now, decision, steps, range(5)), revision=now.revision))
+            for alarm in answered(f"{url}/alarms")["alarms"] if dice.random() < 0.3 else ():
+                action = "reset" if alarm["resettable"] and dice.random() < 0.3 else "acknowledge"
+                if alarm["kind"] == "outlier" and dice.random() < 0.7:
+                    act = {"alarms": [alarm["id"]], "comment": f"act {len(sent)}"}
+                    http.post(f"{url}/alarms/{action}", json=act).raise_for_status()
+                    sent.append({"kind": "resetting", "alarm": alarm["id"], "round": number} | act)
+        events, rounds = answered(f"{url}/events", limit=1000), get(f"{url}/rounds", limit=ROUNDS)
+    truth = Truth(folder, revised=[*drafts.values()])
+    history = history_of((truth, rounds, [], events), events, *sent)
+    assert list(_of_rounds(history, events, episodes(history, truth)[0])) == []
+    assert any(each["escalated"] for each in events)

@@ -104,7 +104,7 @@ def _members(site: Site) -> list[NDArray[np.intp]]:
 
 @lru_cache(8)
 def _carry_rounds(site: Site) -> NDArray[np.float64]:
-    rounds = np.full(site.sensors, 3600 / site.round_seconds)
+    rounds = np.full(site.sensors, site.settings.feed.carry_seconds / site.round_seconds)
     for start, stop, pace in slow_stretches(site):
         rounds[start:stop] = np.maximum(rounds[start:stop], pace)
     return rounds

@@ -1,4 +1,4 @@
-"""The one count by which a condition raises an alarm, in whatever order its verdicts come.
+"""The count by which an absence or a limit raises an alarm, in whatever order its verdicts come.
 
 A sensor's *track* holds the instants at which the condition was present, and those around them at which it
 was absent. It is read in the order of the instants:
@@ -82,12 +82,6 @@ class SensorTrack(NamedTuple):
     runs: tuple[_Run, ...] = ()
     """Stretches of instants, with their levels."""
     pace: int = 1
-
-    def knows(self, instant: int) -> bool:
-        return value_at(instant, self.runs) is not None
-
-    def doubts(self, instant: int) -> bool:
-        return (value_at(instant, self.runs) or 0) & ~_TOLD == DOUBTFUL
 
     def untold(self) -> "SensorTrack":
         return SensorTrack(tuple(joined((a, b, level & ~_TOLD) for a, b, level in self.runs)), self.pace)
@@ -176,16 +170,16 @@ class Tracks(Struct, omit_defaults=True):
 
     def take(
         self, present: list[tuple[int, int, Presence]], listed: Ranges, at: Placement, rule: Delays
-    ) -> Ranges:
-        """`present` is what is new among the `listed`. Returns those whose presence it has overruled."""
+    ) -> None:
+        """`present` is what is new among the `listed`."""
         if self.off and (self.on, self.off) != rule[:2]:
             self._leave_behind(rule)
         self.on, self.off = rule.on, rule.off
         if at.set_back:
             self.untell(common(at.set_back, sensors_of(self.resting)))
         if not (present or self.awake or (at.late and self.resting)):
-            return []
-        now, overruled = at.instant, []
+            return
+        now = at.instant
         near = (each for each in self.resting if each[2].runs[0][0] <= now < each[2].runs[-1][1])
         self._wake(sensors_of([*present, *(near if at.late else ())]))
 
@@ -201,14 +195,11 @@ class Tracks(Struct, omit_defaults=True):
                         now + 1 - instants, now + 1, level, (*range(level),)
                     )
                 elif track and is_absent:
-                    if not at.rivals and track.doubts(now):
-                        overruled.append((a, b))
                     track = track.with_run(now, now + 1, ABSENT, () if at.rivals else (DOUBTFUL,))
                 yield a, b, track
 
         self.awake = joined(changed())
         self._catch_up(sensors_of(present), at, rule)
-        return overruled
 
     def due(self) -> list[tuple[int, int, Spell]]:
         """The sensors that have a spell which is not told, each with the first such."""
@@ -218,33 +209,6 @@ class Tracks(Struct, omit_defaults=True):
     def lasting(self) -> list[tuple[int, int, int]]:
         """The sensors that are in a spell, with their absences so far."""
         return [(start, stop, tally.quiet) for start, stop, tally in self._tallies() if tally.lasts]
-
-    def counting(self) -> Ranges:
-        """The sensors that are in a spell, or on their way to one."""
-        return sensors_of(each for each in self._tallies() if each[2].score or each[2].lasts)
-
-    def spells(self, sensor: int) -> tuple[Spell, ...]:
-        return _tally(value_at(sensor, self.awake) or SensorTrack(), self.on, self.off).spells
-
-    def of(self, sensor: int) -> SensorTrack:
-        return value_at(sensor, self.awake) or value_at(sensor, self.resting) or SensorTrack()
-
-    def spells_in_time(self, sensor: int) -> list[Spell]:
-        """Each is due where it would have been in time. One whose beginning is summed up is left out."""
-        track = self.of(sensor).untold()
-        return [s for s in _tally(track, self.on, self.off).spells if value_at(s.due, track.runs) != GRAVE]
-
-    def doubts(self, sensor: int, instant: int) -> bool:
-        return self.of(sensor).doubts(instant)
-
-    def is_founded(self, sensor: int, spell: Spell | None = None, least: int = DOUBTFUL) -> bool:
-        """Whether its presences of at least that level make it due: a spell's, or else the told ones."""
-        runs = (
-            (first, stop, level & ~_TOLD)
-            for first, stop, level in (value_at(sensor, self.awake) or SensorTrack()).runs
-            if level == ABSENT or (level & ~_TOLD >= least and (spell.has(first) if spell else level & _TOLD))
-        )
-        return bool(_tally(SensorTrack(tuple(runs)), self.on, self.off).spells)
 
     def tell(self, sensors: Ranges) -> None:
         def told(track: SensorTrack) -> SensorTrack:
@@ -274,11 +238,6 @@ class Tracks(Struct, omit_defaults=True):
         """What was told of them does not count. Their presences stay, and can make them due again."""
         for start, stop, track in take_out(self.awake, sensors):
             put_in(self.awake, [(start, stop, track.untold())])
-
-    def unsay(self, sensor: int, instant: int) -> None:
-        ((start, stop, track),) = take_out(self.awake, [(sensor, sensor + 1)])
-        take_out(runs := list(track.runs), [(instant, instant + 1)])
-        put_in(self.awake, [(start, stop, SensorTrack(tuple(runs), track.pace))] * bool(runs))
 
     def drop(self, sensors: Ranges) -> None:
         take_out(self.awake, sensors)
@@ -371,8 +330,6 @@ def _may_change(runs: tuple[_Run, ...], sensors: tuple[int, int], at: Placement,
     if not (present := [run for run in runs if run[2] != ABSENT]):
         return False
     is_told, first, stop = any(level & _TOLD for _, _, level in present), runs[0][0], runs[-1][1]
-    if is_told and rule.aspect == "judged" and any(level & ~_TOLD == DOUBTFUL for _, _, level in present):
-        return True
     if rule.awaited and common([(first, stop)], at.chronology.rivalled):
         return True
     if rule.awaited:
