@@ -8,7 +8,7 @@ from harness.web.fake import START, Log, decide, decide_exactly, save_findings
 from harness.web.helpers import small_site
 from oddspan.alarms import index
 from oddspan.alarms.findings import Findings, LogPosition, as_notes
-from oddspan.alarms.latch import UNHEEDED
+from oddspan.alarms.latch import UNHEEDED, Latch
 from oddspan.alarms.notes import Act, Pin, encode_note
 from oddspan.alarms.panel import Panel
 from oddspan.alarms.rules import Tracker
@@ -208,3 +208,25 @@ def test_an_absence_rises_in_the_next_round_if_another_station_has_saved_its_own
     log.save(no_reading=[(4, 5)])
     (rise,) = save_findings(log).events(0, 99)
     assert rise.event.round == 10
+
+
+@pytest.mark.parametrize("has_checkpoint", [True, False])
+@pytest.mark.parametrize(("grown", "pages"), [(1000, 0), (1700, 0), (2000, 1), (0, 0)])
+def test_an_upgrade_pages_no_damage_that_has_stayed_as_the_last_release_left_it(
+    tmp_path, has_checkpoint, grown, pages
+):
+    """That release paged a doubled distance, and no repair. The first ones paged no growth at all."""
+    log = log_for("outlier", tmp_path)
+    (first,) = play(log, 1000, 3)
+    act(log, first.alarm)
+    found = save_findings(log)
+    for _ in range(20):
+        log.save(decide_exactly(log.site, log.tip.rounds, [grown * (s == 4) for s in range(SENSORS)]))
+    memory, start = found.memory, found.progress.filed.mark
+    memory.mark = start._replace(rounds=log.tip.rounds, notes=log.tip.notes)
+    tracker, latch = memory.panel.tracker, Latch(log.tip.rounds - 1 if grown else 2, not grown, not grown)
+    memory.panel.tracker = Tracker(log.tip.rounds, latches=dict.fromkeys(tracker.latches, latch))
+    checkpoint = memory.checkpoint() if has_checkpoint else None
+    log.save_note(*as_notes(Findings(start, memory.mark, [], checkpoint, keeps_counts=True)))
+    assert len(play(log, grown, 15)) == pages
+    assert [each.alarm for each in play(log, 9000, 3)] == [first.alarm]

@@ -368,8 +368,8 @@ def _listed(decision: Decision) -> ByLimit:
 
 def _merged(*parts: ByLimit) -> ByLimit:
     """Without the limits that have no sensors."""
-    merged = {limit: union(*(part.get(limit, []) for part in parts)) for limit in LIMIT_NAMES}
-    return {limit: sensors for limit, sensors in merged.items() if sensors}
+    owns = ((limit, [own for part in parts if (own := part.get(limit))]) for limit in LIMIT_NAMES)
+    return {limit: union(*own) for limit, own in owns if own}
 
 
 def _renewed(old: ByLimit, new: ByLimit, sensors: Ranges) -> ByLimit:

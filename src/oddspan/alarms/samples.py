@@ -25,10 +25,10 @@ Table = NDArray[np.int64]
 def table_of(decision: Decision, site: Site, instant: int, round: int, time_ms: int | None) -> Table:
     """Of the values that a verdict has saved. An earlier release could save those of unknown sensors."""
     sensors, values = value_columns(decision)
-    known = np.flatnonzero((sensors >= 0) & (sensors < site.sensors))
-    known = known[site.in_use(sensors[known])]
-    table = np.empty((_FIELDS, len(known)), np.int64)
-    table[SENSOR], table[INSTANT], table[VALUE] = sensors[known], instant, values[known]
+    known = slice(*np.searchsorted(sensors, [0, site.sensors]))
+    in_use = site.in_use(sensors[known])
+    table = np.empty((_FIELDS, np.count_nonzero(in_use)), np.int64)
+    table[SENSOR], table[INSTANT], table[VALUE] = sensors[known][in_use], instant, values[known][in_use]
     table[ROUND], table[REVISION] = round, site.revision
     table[TIME_MS] = _UNDATED if time_ms is None else time_ms
     return table
@@ -59,15 +59,15 @@ def samples_in(table: Table, sensors: list[int]) -> dict[int, tuple[int, StoredS
 
 
 class Samples(Struct, omit_defaults=True):
-    data: bytes = b""
+    data: bytearray | None = None
 
     @property
     def table(self) -> Table:
-        return np.frombuffer(self.data, "<i8").reshape(_FIELDS, -1)
+        return np.frombuffer(self.data or bytearray(), "<i8").reshape(_FIELDS, -1)
 
     def put(self, new: Table, is_taken: NDArray[np.bool_] | bool = True) -> None:
         """Those that are taken replace their sensors' older ones."""
-        columns, is_there = find(table := self.table.copy(), new[SENSOR])
+        columns, is_there = find(table := self.table, new[SENSOR])
         newer = np.flatnonzero(is_there & is_taken)
         newer = newer[new[INSTANT].take(newer) >= table[INSTANT].take(columns[newer])]
         places = columns[newer]
@@ -76,8 +76,7 @@ class Samples(Struct, omit_defaults=True):
         if (is_added := ~is_there & is_taken).any():
             table = np.insert(table, columns[is_added], new[:, is_added], axis=1)
             newest = np.argsort(table[INSTANT], kind="stable")[-max(MOST_SAMPLES, new.shape[1]) :]
-            table = table[:, np.sort(newest)]
-        self.data = table.tobytes()
+            self.data = bytearray(table[:, np.sort(newest)].tobytes())
 
 
 class _Scales(NamedTuple):

@@ -54,11 +54,15 @@ def marked(sensors: Ranges, value: A) -> list[tuple[int, int, A]]:
 
 
 def common(these: Ranges, those: Ranges) -> Ranges:
+    if not (these and those):
+        return []
     cut = overlay(marked(these, True), marked(those, True))
     return ranges((), [(start, stop) for start, stop, here, there in cut if here and there])
 
 
 def without(these: Ranges, those: Ranges) -> Ranges:
+    if not these:
+        return []
     cut = overlay(marked(these, True), marked(those, True))
     return ranges((), [(start, stop) for start, stop, here, there in cut if here and not there])
 

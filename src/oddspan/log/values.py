@@ -59,12 +59,17 @@ def values_of(decision: Decision) -> dict[int, Value]:
 
 def value_columns(decision: Decision) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
     """The sensors and the values of `values_of`, by rising sensor, in a tenth of its time."""
-    listed, source = _listed(decision), Reader(decision.values)
-    sensors, lowest = (source.rising(), source.signed(10)) if decision.values else ([], 0)
-    above = np.fromiter(source.rice(len(sensors)), np.int64, len(sensors))
-    values = np.append(above + lowest, np.array([each.value for each in listed.values()], np.int64))
-    unique, firsts = np.unique(np.fromiter([*sensors, *listed], np.int64, len(values)), return_index=True)
-    return unique, values[firsts]
+    listed = sorted((each.sensor, each.value) for each in _listed(decision).values())
+    known, own = np.array(listed, np.int64).reshape(-1, 2).T
+    if not decision.values:
+        return known, own
+    source = Reader(decision.values)
+    count, first = source.number(), source.signed(8)  # As `Reader.rising`, but with no loop in Python.
+    sensors = first + np.append(0, np.cumsum(np.fromiter(source.rice(count - 1), np.int64, count - 1) + 1))
+    values = source.signed(10) + np.fromiter(source.rice(count), np.int64, count)
+    places = np.searchsorted(sensors, known)
+    is_new = np.append(sensors, -1)[places] != known
+    return np.insert(sensors, places[is_new], known[is_new]), np.insert(values, places[is_new], own[is_new])
 
 
 def _listed(decision: Decision) -> dict[int, Value]:

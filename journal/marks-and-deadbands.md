@@ -1,0 +1,75 @@
+# One rule for an outlier's pages
+
+## The problem
+The rules for growth, spikes, waiting and members that join an alarmed one took 917 lines, and 220 more for limits.
+Each fix had added a case, and the manual could no longer explain them. They still missed damage: 68 of 312 made-up cases
+behind a feed, among them every slow gauge and most members that joined a failed crowd. Three seeds of late records hid growth.
+A round of a feed with 6,000 sensors and 60 outliers took 33 to 44 ms, mostly for a Python loop over its values.
+
+## The rule
+A page leaves a mark with a deadband. Listings outside it are news, and news that lasts pages. A new spell has no mark.
+[The manual](../docs/alarms.md#rising) has all five rules in 281 words. A change to a sensor's listings makes the rule
+read them again from the start, so late records need no rules of their own.
+
+## What it gains
+The cases are 240 hangers, raw and with baselines, with every page acknowledged at once. A prototype without limits,
+revisions or checkpoints was played on the same verdicts. The old rules' figures are from two other seeds, on which the
+prototype missed 9 and 45.
+
+| missed | old rules | prototype | product |
+|---|---|---|---|
+| Feed, of 312 | 68 | 13 | 13 |
+| Mesh, of 304 | 60 | 52 | 52 |
+
+The product and the prototype missed equally many of every kind of case. They paged sound gauges equally often (84 and 82 times), and damaged ones
+again 136 and 136 times behind a feed, and 185 and 187 times on a mesh. The marks alone find a fall to the deck's readings and a further loss of a half.
+The peers alone find the slow gauges and the 39 members that join a crowd, which a mesh still misses.
+
+`python -m benchmarks.alarm_speed` on a shared, overloaded machine, whose figures vary twofold:
+
+| ms a round, 60 outliers | old rules | first version | now |
+|---|---|---|---|
+| Feed, 6,000 sensors | 33 to 44 | 6.4 to 7.2 | 2.0 to 2.3 |
+| Feed, 240 sensors | 4.0 to 4.1 | 1.3 to 4.3 | 0.9 to 1.2 |
+| Mesh, 6,000 sensors | 3.9 to 7.3 | 1.4 to 2.3 | 0.9 to 1.0 |
+
+The first version decoded the values' sensors in Python and sorted them again (down to 3.6 to 4.3 without that), and copied its two tables of
+values twice in each round (2.0 to 2.3 without that too). 2,000 standing outliers take 40 to 80 ms a round, and a checkpoint of 0.5 MB.
+
+## What it costs
+- About half as many pages again, as a move in either direction is news. So is a drift by heat.
+- On a mesh, the repair of an acknowledged, serious alarm pages once, as `before` is seldom known. Without that page a hanger that falls to the deck's readings is missed.
+- Members that leap to a slight outlier no longer page. The old rules saw that in the first unlisted value, by 60 lines that also paged for heat.
+- A distance that grows while the value stands is no news.
+
+## Where the product differs from the prototype
+Each came from a test of the old rules, or from reading the prototype against one.
+
+- **A reset goes by all sensors, not by the peers.** Take k + 1 gauges that read alike. When one breaks, all become serious outliers, and so none is a peer.
+  After the repair they would stay apart, and could never be reset.
+- **An uncertain mark can be serious.** On a large mesh with k dead sensors nothing is ever certain, and rule 4 would never apply. It is excused only if missing sensors have returned.
+- **Seriousness also goes by the present threshold.** Otherwise putting a far too low threshold right pages its whole acknowledged flood.
+- **A fallen listing excuses uncertain ones within d.** Without that, a logger that uploads less often than `carry_seconds` pages its twins at each upload.
+  The first try excused a whole deadband, which hid 3 d of damage behind a dead logger. The second remembered only fallen marks, and the third only the last listing; a lorry undid both.
+- **A reading stands in until its next is due,** if that is longer than `carry_seconds`. Daily gauges would otherwise never be compared.
+- **Limits page only for a move outwards.** With the plain rule, each overload that receded paged again.
+
+## Two truths with one input
+Sound members that heat brings to a failed one give the verdicts of members that creep there. A slight outlier's spell ends alike whether
+traffic or damage brought the others. The manual states both as limits.
+
+## Storage
+Sound readings are not stored: each listing has the count of those before it, and a late one splits that count by the chronology.
+Forgetting a listing keeps the longer of the two counts around it. Their sum would split a flickering spell, and page it again.
+A count that has hovered for longer than the kept listings is lost by a new reading, so the running count decides for the last one.
+
+## Upgrades
+A station of 0.4.1 would read a new checkpoint, find no outliers in it and raise each again. Writing both forms would have kept the old rules' classes.
+So new checkpoints go in a field that it reads past. From an old checkpoint each alarm's last page becomes its mark, and the rounds just before it restore the counts.
+
+Marks from the pages alone would have paged damage that had grown by 1.5 to 2 times, which 0.4.1 had let pass. So what today's rules find in rounds whose events
+another release has saved is marked silently. Silencing all of it was wrong too: the archive of the first release has a distance that had doubled unpaged. That pages.
+In eight seeded runs, stations of both releases took turns at saving one log for 60 rounds. Each of four failures paged once and in its round, and the four unchanged alarms never.
+
+## Left as it was
+`station/watcher.py` still has a `Tracker` of its own, with the same rules. In lockstep the wall clock would decide when the index's watch list arrived, and a run would not repeat.
