@@ -1,6 +1,6 @@
 """Filing, serving, exporting and reporting exceedances, on a short and a long log of 6,000 sensors.
 
-    python -m benchmarks.exceedances --days 1 90
+    python -m benchmarks.exceedances --days 1 30
 
 Five members stay beyond `low` throughout. Each day has 20 overloads of three rounds, each of which takes
 200 scattered sensors beyond `high`. With `--hovering N`, each of so many sensors also passes `high` in one
@@ -98,7 +98,7 @@ def measure(folder, days, hovering):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--days", type=int, nargs="+", default=[1, 90])
+    parser.add_argument("--days", type=int, nargs="+", default=[1, 30])
     parser.add_argument("--hovering", type=int, default=0)
     options = parser.parse_args()
     for days in options.days:

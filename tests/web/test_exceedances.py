@@ -84,6 +84,14 @@ def test_a_station_files_exceedances_though_nobody_asks(cluster):
     eventually(lambda: len([*Register.in_memory(cluster.options[0].folder / FILE).found()]) == 7)
 
 
+def test_a_fault_in_filing_exceedances_stops_no_alarm(cluster, caplog):
+    with patch.object(Register, "file", side_effect=ZeroDivisionError):
+        save_readings(cluster, np.zeros((200, 8)))
+        eventually(lambda: "cannot file the exceedances" in caplog.text)
+        assert answered(f"{cluster.urls[0]}/api/alarms")["alarms"]
+    assert len(listed(cluster)) == 7
+
+
 @pytest.mark.parametrize("seed", range(8))
 def test_a_damaged_file_changes_no_answer(cluster, seed):
     before, path = listed(cluster), cluster.options[0].folder / FILE

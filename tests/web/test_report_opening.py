@@ -138,6 +138,11 @@ class Exported:
         flags = (row for slot, _, _, rows in self.verdicts if slot in slots for row in rows)
         return {row["sensor"]: row["distance"] / THRESHOLD for row in flags if row["query"] == "threshold"}
 
+    def still_listed(self, slots):
+        """The outliers of the period's last verdict."""
+        last = [rows for slot, _, _, rows in self.verdicts if slot in slots][-1:]
+        return {row["sensor"] for rows in last for row in rows if row["query"] == "threshold"}
+
     def beyond(self, slots, channel):
         """The sensors that were beyond a limit when they were last read in the period."""
         found = set()
@@ -193,6 +198,9 @@ def check_alarms(said, page, log, slots, is_latest):
             assert title in [each["sensor"] for each in rose if each["kind"] == "outlier"]
             if title in (furthest := log.furthest(slots)):
                 take(f"It last lay {furthest[title]:.1f} times the threshold from the other readings")
+            proved = (own[0]["sensor"] for own in active if not own[-1]["uncertain"] and own[0]["distance"])
+            rivals = log.still_listed(slots).intersection(proved) if not disproved else ()
+            assert all(furthest[name] <= furthest.get(title, 0) for name in rivals)
         elif limit := re.fullmatch(r"(\d+) sensors? of (\w+) (beyond|that passed) a limit", title):
             assert ("limit", limit[2]) in [(each["kind"], each["channel"]) for each in rose]
             beyond, count = len(log.beyond(slots, limit[2])), int(limit[1]) * (limit[3] == "beyond")

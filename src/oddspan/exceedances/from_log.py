@@ -107,4 +107,6 @@ def _step(resolution: float) -> tuple[int, int]:
 
 
 def _pacing(site: Site) -> Pacing:
-    return Pacing.of(site.alarms.off_rounds, site.round_seconds, site.interval_s, slow_stretches(site))
+    """Asking a site for its interval can read its whole readings file."""
+    slow = slow_stretches(site)
+    return Pacing.of(site.alarms.off_rounds, site.round_seconds, site.interval_s if slow else 0, slow)

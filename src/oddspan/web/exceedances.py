@@ -4,7 +4,6 @@ import logging
 import sqlite3
 import time
 from collections.abc import Callable
-from contextlib import suppress
 from pathlib import Path
 from typing import Final, TypeVar
 
@@ -16,7 +15,7 @@ from oddspan.api.watch import StatusWatch
 from oddspan.exceedances.from_log import LogExceedances
 from oddspan.exceedances.register import FAULTS, FILE, Register
 from oddspan.log.database import StoreError
-from oddspan.runtime.trouble import failed_write, lacks_room
+from oddspan.runtime.trouble import Trouble, failed_write, lacks_room
 from oddspan.web.turns import in_turn
 
 T = TypeVar("T")
@@ -67,15 +66,19 @@ class StationExceedances:
 
     async def run(self, may_begin: Callable[[], bool]) -> None:
         """After a restore this is long work, which waits for `may_begin` so that the alarms come first."""
-        watch = self._watch
+        watch, trouble = self._watch, Trouble("exceedances are filed again")
         try:
             while True:
                 is_due = abs(watch.rounds + watch.status.notes - sum(self._filed)) >= UNASKED_RECORDS
                 is_due &= any(channel.limits for channel in self._backend.site.channels)
-                # The log's own troubles are reported, and repaired, by its replica node.
-                with suppress(StoreError, Unavailable):
+                try:
                     while is_due and watch.serving and may_begin():
                         is_due = not await self._advance(lambda _: True)
+                        trouble.end()
+                except (StoreError, Unavailable):
+                    pass  # The log's own troubles are reported, and repaired, by its replica node.
+                except Exception as error:
+                    trouble.report("cannot file the exceedances", "trying again", bug=error)
                 await watch.next_round_or_tick()
         finally:
             await in_turn(self._close)
