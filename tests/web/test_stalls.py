@@ -70,17 +70,14 @@ def test_a_stall_is_named_while_it_lasts(station, monkeypatch, fault, cause):
 
 
 def test_the_webhook_stops_though_it_is_told_to_just_as_a_write_ends(station, monkeypatch):
-    to_thread, run, tasks = asyncio.to_thread, station.webhook._deliver, []
+    run, tasks = station.webhook._deliver, []
 
     async def noted():
         tasks.append(asyncio.current_task())
         await run()
 
-    async def then_stop(work, *arguments):
-        result = await to_thread(work, *arguments)
-        if work == station._pager._early.write and not tasks[0].cancelling():
-            tasks[0].cancel()
-        return result
+    def write_and_stop(pages):
+        tasks[0].get_loop().call_soon_threadsafe(tasks[0].cancel)
 
     async def main():
         log = station._backend.log
@@ -89,5 +86,5 @@ def test_the_webhook_stops_though_it_is_told_to_just_as_a_write_ends(station, mo
             await until(lambda: tasks and tasks[0].cancelled())
 
     monkeypatch.setattr(station.webhook, "_deliver", noted)
-    monkeypatch.setattr(asyncio, "to_thread", then_stop)
+    monkeypatch.setattr(station._pager._early, "write", write_and_stop)
     asyncio.run(main())
