@@ -128,7 +128,7 @@ class FileLogger:
         if self._place == "drops" or self._unwritten or self._is_new or not path.exists():
             return
         # Until the feed has seen a record under this name, it only warns of such a copy.
-        if self._rotation in ("numbered", "olddir", "link") and self.source and not self.is_seen:
+        if self._rotation in ("numbered", *("olddir", "link") * bool(self.source)) and not self.is_seen:
             return
         self._files, self._is_new = number, True
         copy = path.with_name(

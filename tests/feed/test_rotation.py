@@ -595,3 +595,14 @@ def test_the_copies_that_lie_beside_a_file_at_first_are_not_read(begin, path):
     path.with_name("pier.csv.1").rename(path.with_name("pier.csv.2"))
     bench.restart()
     assert_all_judged(bench, logger, [1])
+
+
+@pytest.mark.parametrize("first", ["30,1.5,2.5\n", "noon,1.5,2.5\n", "# restarted\n"])
+def test_an_unseen_headless_copy_keeps_the_head_before_whatever_it_begins_with(begin, path, first):
+    bench, logger = begin(at=2)
+    append(path, logger.header + logger.lines([0]))
+    bench.run()
+    moving("pier.csv.{}")(path, 1)
+    bench.run()
+    append(path.with_name("pier.csv.2"), first + logger.lines([1]))
+    assert_all_judged(bench, logger, range(2))

@@ -5,7 +5,7 @@ to whatever name it gets, also if it is copied or compressed. A file that no cur
 That is always safe, as a repeated record counts once. Only lines that have their ends move a cursor.
 """
 
-import glob
+import heapq
 import math
 import os
 import re
@@ -20,10 +20,10 @@ from msgspec import Struct, field, msgpack, structs
 from oddspan.feed.globs import (
     Files,
     Listed,
+    Rank,
     Watch,
     glob_of,
     kind_of,
-    matching,
     similar,
     unnumbered,
     unrotated,
@@ -43,6 +43,7 @@ WATCHED_S: Final = 10.0
 KEPT_CURSORS: Final = 64
 """Of files that are gone, but may turn up under other names."""
 _A_TIME: Final = re.compile(r"\d:\d\d|\d{8}")
+_MAY_HEAD: Final = re.compile(r"(?!.*[,;\t|] *-?\d+[.,]\d+$)\W*[^\W\d].*[,;\t|].*")
 
 
 class Cursor(Struct):
@@ -71,12 +72,6 @@ class Cursor(Struct):
     def mark_in(self, file: IO[bytes]) -> bytes:
         return mark_of(file, self.offset, self.line_bytes)
 
-    def links_to_kin_of(self, name: str, path: str) -> bool:
-        """Whether its own `name` is a link to a file that differs from this `path` only in its numbers."""
-        target = os.fsdecode(self.target)
-        is_beside = os.path.dirname(target) == os.path.realpath(os.path.dirname(path))
-        return is_beside and kind_of(name) != kind_of(target) == kind_of(path)
-
 
 class FileSources:
     def __init__(self, wiring: Wiring, spool: FeedSpool, notices: Notices) -> None:
@@ -84,9 +79,11 @@ class FileSources:
         with spool.transaction():
             _upgrade_cursors(spool)
         stored = spool.db.execute("SELECT source, name, body FROM cursors")
-        self._cursors = {
-            (x[0], os.fsdecode(name)): msgpack.decode(body, type=Cursor) for x, name, body in stored
-        }
+        self._cursors: dict[Key, Cursor] = {}
+        self._kin = defaultdict[Key, set[Key]](set)
+        """By layer and name: the files that have it, or had it before a rotation, or link to its like."""
+        for source, name, body in stored:
+            self._note((source[0], os.fsdecode(name)), msgpack.decode(body, type=Cursor))
         self._unended: dict[Key, tuple[tuple[int, ...], float]] = {}
         """The files whose last lines lack their ends: each one's version, and since when it has had that."""
         self._rotating: set[Key] = set()
@@ -140,7 +137,14 @@ class FileSources:
                 lost[key] = own
         self._rotating = {*lost}
         self._move_cursors(strays, found, lost)
-        if [key for key, cursor in lost.items() if self._seek(key, cursor, found)]:
+        had = {
+            (x.stream, x.row) for key, x in self._cursors.items() if lost and key in found and key not in lost
+        }
+        left = sorted(
+            (x for x in lost if (lost[x].stream, lost[x].row) not in had), key=lambda x: lost[x].modified_ns
+        )
+        self.was_rotated |= not (self._is_watched or found.keys().isdisjoint(lost))
+        if [key for key in left[-KEPT_CURSORS:] if self._seek(key, lost[key], found)]:
             found = self._list()
             changed = {key: each for key, each in found.items() if not self._is_done(key, each.stat)}
         for key in (x for x in strays if x not in self._cursors and x[1] == found[x].watch.path):
@@ -179,78 +183,51 @@ class FileSources:
 
     def _move_cursors(self, strays: list[Key], found: dict[Key, Listed], lost: dict[Key, Cursor]) -> None:
         """Two files that both grow must not share one. So it goes only to a copy, or after a move."""
-        by_inode, by_name = {}, defaultdict[tuple[int, str], list[Cursor]](list)
-        for (layer, path), cursor in self._cursors.items() if strays else ():
-            by_inode[layer, cursor.inode] = cursor
-            by_name[layer, unrotated(path)].append(cursor)
+        by_inode = {(layer, x.inode): x for (layer, _), x in self._cursors.items() if strays}
+        left = [*lost.items()][-KEPT_CURSORS:]
         for key in strays:
             (layer, path), stat = key, found[key].stat
-            is_a_copy = unrotated(path) != os.path.basename(path)
-            others = [
-                *by_name[layer, unrotated(path)] * is_a_copy,
-                *(x for own, x in lost.items() if own[0] == layer),
-            ]
+            copies = self._kin[layer, unrotated(path)] if unrotated(path) != os.path.basename(path) else ()
+            others = [*map(self._cursors.__getitem__, copies), *(x for own, x in left if own[0] == layer)]
+            others = heapq.nlargest(KEPT_CURSORS, others, lambda each: each.modified_ns)
             own = [
                 *filter(None, [by_inode.get((layer, stat.st_ino))]),
-                *(x for x in others[-KEPT_CURSORS:] if x.dated),
+                *(x for x in others if x.dated),
             ]
             if fitting := next(
                 (x for x in sorted(own, key=lambda x: -x.offset) if self._fits(path, x)), None
             ):
                 self._keep(key, structs.replace(fitting, done=(), is_gone=False, has_moved=False))
 
+    @property
+    def _is_watched(self) -> bool:
+        return time.monotonic() - self._looked_s < WATCHED_S
+
     def _seek(self, key: Key, lost: Cursor, found: dict[Key, Listed]) -> bool:
         """For content that has left its name, and is in no listed file. Returns whether it has been found."""
-        (layer, path), is_watched = key, time.monotonic() - self._looked_s < WATCHED_S
-        watch = next((x for x in self._listing.watches if os.fsencode(x.source) == lost.source), None)
-        watch = found[key].watch if key in found else watch
-        self.was_rotated |= key in found and not is_watched
-        places = (own for own, x in self._cursors.items() if (x.stream, x.row) == (lost.stream, lost.row))
-        if not (watch and lost.offset) or any(own != key and own in found for own in places):
+        (layer, path), target = key, os.fsdecode(lost.target)
+        own = (x for x in self._listing.watches if os.fsencode(x.source) == lost.source)
+        if not (watch := found[key].watch if key in found else next(own, None)) or not lost.offset:
             return False
-        name = os.path.basename(path)
-        target, listed = os.fsdecode(lost.target), {each.stat.st_ino for each in found.values()}
-        near = (matching(f"{glob.escape(target)}*") if target else {}) | similar(path)
-        near |= {
-            x: stat
-            for x, stat in matching(f"{glob.escape(os.path.dirname(path))}/*").items()
-            if stat.st_ino == lost.inode
-        }
-        is_taken_out = key not in found and watch.path != path  # A dropped file that goes is done with.
-        near = {
-            x: stat
-            for x, stat in near.items()
-            if stat.st_ino not in listed
-            and not (is_taken_out and os.path.basename(x) == os.path.basename(path) and x != target)
-        }
+        name, listed = os.path.basename(path), {each.stat.st_ino for each in found.values()}
+        near = {x: stat for x, stat in similar(path, target, lost.inode).items() if stat.st_ino not in listed}
+        if key not in found and watch.path != path:  # A dropped file that is taken out is done with.
+            near = {x: stat for x, stat in near.items() if x == target or os.path.basename(x) != name}
+        moved = [x for x, stat in near.items() if stat.st_ino == lost.inode]
         # A head alone proves nothing, as another logger's file may have the same, and a freed inode too.
-        proved = [
-            x
-            for x, stat in near.items()
-            if (
-                lost.dated
-                or x == target
-                or (stat.st_ino == lost.inode and os.path.basename(x) != unrotated(x) == unrotated(path))
-            )
-            and self._fits(x, lost)
-        ]
+        renamed = (x for x in moved if os.path.basename(x) != unrotated(x) == unrotated(path))
+        proved = [x for x in (near if lost.dated else {target, *renamed} & {*near}) if self._fits(x, lost)]
         if proved and not watch.declared:
-            is_a_link = proved[0] == target and watch.rank == 3
             pattern = glob_of(proved[0], path)
-            watch.pin(
-                os.path.join(os.path.dirname(pattern), "*") if is_a_link else pattern, lost.modified_ns - 1
-            )
+            if proved[0] == target and watch.rank == Rank.FOLDER:
+                pattern = os.path.join(os.path.dirname(pattern), "*")
+            watch.pin(pattern, lost.modified_ns - 1)
             self._keep((layer, proved[0]), structs.replace(lost, done=(), has_moved=True))
             return True
-        doubted = (
-            x
-            for x, stat in near.items()
-            if stat.st_ino == lost.inode
-            or (not is_watched and stat.st_mtime_ns >= lost.modified_ns and os.path.basename(x) != name)
-        )
-        for other in proved or doubted:
+        newer = [x for x in near if near[x].st_mtime_ns >= lost.modified_ns and os.path.basename(x) != name]
+        for other in proved or moved + newer * (not self._is_watched):
             self._tell_unread(other, path, bool(watch.declared))
-        if key in found and not (proved or is_watched):
+        if key in found and not (proved or self._is_watched):
             self._notices.report(
                 f"{printable(path)} was replaced while the feed was away, and no copy of it is found;"
                 f" any lines that it had after row {lost.row % FILE_ROWS - 1:,} are lost"
@@ -259,11 +236,9 @@ class FileSources:
 
     def _mind_unseen(self, path: str, found: dict[Key, Listed]) -> None:
         """A file that is seen for the first time may have had a forerunner. No content can prove that one."""
-        name, listed = os.path.basename(path), {each for _, each in found}
-        for other in similar(path).keys() - listed:
-            if unnumbered(other) == name != os.path.basename(other) and os.path.dirname(
-                other
-            ) != os.path.dirname(path):
+        home, name = os.path.split(path)
+        for other in similar(path).keys() - {each for _, each in found}:
+            if os.path.dirname(other) != home and unnumbered(other) == name != os.path.basename(other):
                 self._tell_unread(other, path, False)
 
     def _tell_unread(self, other: str, path: str, is_declared: bool) -> None:
@@ -289,27 +264,24 @@ class FileSources:
     def _predecessor(self, key: Key, watch: Watch, is_headless: bool) -> Cursor | None:
         """A logger may write no header after a rotation, so a new file goes on in the stream of its name."""
         (layer, path), own = key, self._cursors.get(key)
-        names, source = (
-            {unrotated(path), unnumbered(path)} - {os.path.basename(path)},
-            os.fsencode(watch.source),
-        )
-        origins = [x for x in self._cursors if x[0] == layer and os.path.basename(x[1]) in names]
-        origins = [x for x in origins if os.path.dirname(x[1]) == os.path.dirname(path)] or origins
+        home, name = os.path.split(path)
+        names, source = {unrotated(path), unnumbered(path)} - {name}, os.fsencode(watch.source)
+        origins = [x for each in names for x in self._kin[layer, each] if os.path.basename(x[1]) == each]
+        origins = [x for x in origins if os.path.dirname(x[1]) == home] or origins
         if len(origins) == 1:
             theirs = self._cursors[origins[0]]
             if is_headless or (origins[0] in self._rotating and unrotated(path) in names):
                 return theirs
             # Its head must not become that of the file which is still being written.
             return own if own and own.stream != theirs.stream else None
-        goes_on = is_headless or unrotated(path) == os.path.basename(path)
-        kin = [
-            cursor
-            for (other, name), cursor in self._cursors.items()
-            if goes_on and not own and other == layer
-            if cursor.links_to_kin_of(name, path)
-            or (cursor.source == source and (watch.rank == 1 or unrotated(name) == unrotated(path)))
+        if own or not (is_headless or unrotated(path) == name):
+            return own
+        links = self._kin[layer, os.path.join(os.path.realpath(home), kind_of(path))]
+        others = self._kin[
+            layer, os.path.basename(watch.path) if watch.rank == Rank.FILE else unrotated(path)
         ]
-        return own or max(kin, key=lambda each: each.modified_ns, default=None)
+        kin = [self._cursors[x] for x in links | others if x in links or self._cursors[x].source == source]
+        return max(kin, key=lambda each: each.modified_ns, default=None)
 
     def _successor(self, earlier: Cursor | None, source: bytes) -> Cursor:
         if earlier is None:
@@ -331,8 +303,8 @@ class FileSources:
             if before is None or not before.offset or before.mark_in(file) != before.mark:
                 if before and version_of(path.stat()) != version_of(stat):
                     return 0  # It was rotated just now, and the next look finds where to.
-                top = Text(file, first := first_byte(file) or 0).between(first, first + 400)
-                is_headless = any(map(_A_TIME.search, lines_of(top)[:1])) and "TOA5" not in top
+                top = Text(file, first := first_byte(file) or 0).between(first, first + 2000)
+                is_headless = _is_headless(top)
                 before = self._successor(
                     self._predecessor(key, watch, is_headless), os.fsencode(watch.source)
                 )
@@ -385,15 +357,35 @@ class FileSources:
         cursor.done, last = version_of(stat), text.between(cursor.offset, size)
         return [(cursor.row, last)] if last.strip("\0\x1a\r\n ") else []
 
+    def _note(self, key: Key, cursor: Cursor) -> None:
+        for each in _names_of(key, self._cursors[key]) if key in self._cursors else ():
+            self._kin[each].discard(key)
+        self._cursors[key] = cursor
+        for each in _names_of(key, cursor):
+            self._kin[each].add(key)
+
     def _keep(self, key: Key, cursor: Cursor | None) -> None:
         stored = bytes([key[0]]), os.fsencode(key[1])
         if cursor is None:
-            self._cursors.pop(key, None)
+            for each in _names_of(key, self._cursors.pop(key)):
+                self._kin[each].discard(key)
             self._spool.db.execute("DELETE FROM cursors WHERE source = ? AND name = ?", stored)
         elif cursor != self._cursors.get(key):
-            self._cursors[key] = cursor
+            self._note(key, cursor)
             row = *stored, cursor.stream, cursor.row, msgpack.encode(cursor)
             self._spool.db.execute("REPLACE INTO cursors VALUES (?, ?, ?, ?, ?)", row)
+
+
+def _is_headless(top: str) -> bool:
+    """Whether a record comes before any line that may be a header. A remark has one cell."""
+    first = next((x for x in lines_of(top) if _A_TIME.search(x) or _MAY_HEAD.fullmatch(x.strip())), "")
+    return bool(_A_TIME.search(first)) and "TOA5" not in top
+
+
+def _names_of(key: Key, cursor: Cursor) -> set[Key]:
+    (layer, path), target = key, os.fsdecode(cursor.target)
+    links = [os.path.join(os.path.dirname(target), kind_of(target))] * (kind_of(target) != kind_of(path))
+    return {(layer, each) for each in (os.path.basename(path), unrotated(path), *links)}
 
 
 def _upgrade_cursors(spool: FeedSpool) -> None:

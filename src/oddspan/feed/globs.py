@@ -9,7 +9,9 @@ import os
 import re
 from collections.abc import Iterator
 from contextlib import suppress
+from enum import IntEnum
 from fnmatch import fnmatchcase
+from functools import lru_cache
 from pathlib import Path
 from stat import S_ISREG
 from typing import Final, NamedTuple
@@ -17,6 +19,7 @@ from typing import Final, NamedTuple
 from oddspan.feed.spool import FeedSpool, Layer
 from oddspan.site.settings import Declaration
 
+KEPT_NAMES: Final = 1 << 16
 _PACKING: Final = r"(\.(gz|bz2|xz))?"
 _LEADING_DATE: Final = r"20\d\d[-_.]?[01]\d[-_.]?[0-3]\d([-_ T]\d\d([-_.]?\d\d){1,2})?[._ -]+"
 _ROTATED: Final = re.compile(
@@ -35,6 +38,7 @@ Files = dict[str, os.stat_result]
 """By their absolute paths."""
 
 
+@lru_cache(KEPT_NAMES)
 def unrotated(path: str) -> str:
     """A file's name before any rotation."""
     found = _ROTATED.fullmatch(name := os.path.basename(path))
@@ -46,6 +50,7 @@ def unnumbered(path: str) -> str:
     return re.sub(r"[-_ ]\d+(?=\.\w+$)", "", unrotated(path))
 
 
+@lru_cache(KEPT_NAMES)
 def kind_of(path: str) -> str:
     """Equal for names that differ only in their numbers, or by a rotation."""
     return re.sub(r"\d+", "0", unnumbered(path))
@@ -72,8 +77,8 @@ def glob_of(copy: str, original: str) -> str:
     return os.path.join(glob.escape(str(shared)), *folders, wild + "*" * (plain != name and wild[-1] != "*"))
 
 
-def similar(path: str) -> Files:
-    """The files near this one that a rotation may have made of it."""
+def similar(path: str, target: str = "", inode: int = 0) -> Files:
+    """The files near this one that a rotation may have made of it, or of its link's `target`."""
     stem, home = glob.escape(Path(path).stem), glob.escape(os.path.dirname(path))
     folders = (
         home,
@@ -83,7 +88,20 @@ def similar(path: str) -> Files:
     )
     whole = re.compile(rf"(?<![^\W\d_]){re.escape(Path(path).stem)}(?![^\W\d_])")
     found = matching(*(f"{folder}/*{stem}*" for folder in folders))
-    return {each: stat for each, stat in found.items() if whole.search(os.path.basename(each))}
+    found = {each: stat for each, stat in found.items() if whole.search(os.path.basename(each))}
+    patterns = [f"{glob.escape(target)}*"] * bool(target)
+    with suppress(OSError), os.scandir(os.path.dirname(path)) as entries:
+        patterns += (glob.escape(each.path) for each in entries if each.inode() == inode)
+    return matching(*patterns) | found
+
+
+class Rank(IntEnum):
+    """A file belongs to the sources that name it most closely."""
+
+    DECLARED = 0
+    FILE = 1
+    GLOB = 2
+    FOLDER = 3
 
 
 class Listed(NamedTuple):
@@ -112,10 +130,13 @@ class Watch:
         self.is_needed = True
         self.troubles: list[str] = []
 
-    @property
-    def rank(self) -> int:
-        """A file belongs to the sources that name it most closely."""
-        return 0 if self.declared else 2 if self.globs else 3 if os.path.isdir(self.path) else 1
+    def find_rank(self) -> Rank:
+        """At each look, as a path may be yet to come."""
+        if self.globs:
+            self.rank = Rank.DECLARED if self.declared else Rank.GLOB
+        else:
+            self.rank = Rank.FOLDER if os.path.isdir(self.path) else Rank.FILE
+        return self.rank
 
     def pin(self, pattern: str, after_ns: int) -> None:
         if pattern not in self._pinned:
@@ -126,7 +147,11 @@ class Watch:
         """`read_ns` is when its file had last changed, if that has been read before."""
         self.troubles = []
         found = (
-            self._tables() if self.rank == 3 else matching(*self.globs) if self.globs else self._file(read_ns)
+            self._tables()
+            if self.rank == Rank.FOLDER
+            else matching(*self.globs)
+            if self.globs
+            else self._file(read_ns)
         )
         for pattern, after_ns in self._pinned.items():
             if pattern:
@@ -160,18 +185,20 @@ class Watch:
         return matching(os.path.join(glob.escape(self.path), "*"))
 
     def takes(self, path: str) -> bool:
-        return self.rank != 3 or unrotated(path).lower().endswith(_TABLES)
+        return self.rank != Rank.FOLDER or unrotated(path).lower().endswith(_TABLES)
 
     def subfolders(self) -> Iterator[str]:
         """Those of a fed folder that show any content."""
-        for path in glob.iglob(os.path.join(glob.escape(self.path), "*", "")) if self.rank == 3 else ():
+        for path in (
+            glob.iglob(os.path.join(glob.escape(self.path), "*", "")) if self.rank == Rank.FOLDER else ()
+        ):
             with suppress(OSError), os.scandir(path) as entries:
                 if any(entries):
                     yield os.path.abspath(path)
 
     def outside(self, found: Files) -> Files:
         """The files beside a declared source's that differ from one only in numbers, or by rotation."""
-        kinds = {kind_of(path) for path in found}
+        kinds = {kind_of(path) for path in found if self.declared}
         folders = {os.path.join(glob.escape(os.path.dirname(path)), "*") for path in found if self.declared}
         ignored = (self.declared and self.declared.stated.ignore) or ()
         return {

@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Final
 
-from oddspan.feed.globs import Files, Listed, Watch, glob_of, is_named, kind_of, unnumbered, unrotated
+from oddspan.feed.globs import Files, Listed, Rank, Watch, glob_of, is_named, kind_of, unnumbered, unrotated
 from oddspan.feed.sources import Wiring, is_a_glob, layer_of
 from oddspan.feed.spool import FeedSpool, Layer
 from oddspan.site.brokers import Broker
@@ -48,7 +48,7 @@ class FileListing:
         looks_outside, self.troubles = time.monotonic() >= self._outside_s, []
         if looks_outside:
             self._outside, self._outside_s = {}, time.monotonic() + OUTSIDE_S
-        for rank, _, watch in sorted((each.rank, n, each) for n, each in enumerate(self.watches)):
+        for rank, _, watch in sorted((each.find_rank(), n, each) for n, each in enumerate(self.watches)):
             known = {} if watch.declared else followed(watch)
             own, route = watch.files(read_ns((watch.layer, watch.path))) | known, self._router(watch)
             self._outside |= watch.outside(own) if looks_outside else {}
@@ -57,7 +57,7 @@ class FileListing:
                 rivals = owners.setdefault((stat.st_dev, stat.st_ino), [])
                 if (layer := route(path)) is None or not (path in known or watch.takes(path)):
                     unread_files[path] = stat
-                elif all(theirs == rank > 0 and other != layer for theirs, other in rivals):
+                elif all(theirs == rank != Rank.DECLARED and other != layer for theirs, other in rivals):
                     rivals.append((rank, layer))
                     found[layer, path] = Listed(stat, watch)
         taken = {(each.stat.st_dev, each.stat.st_ino) for each in found.values()}
@@ -70,7 +70,7 @@ class FileListing:
 
     def _router(self, watch: Watch) -> Callable[[str], int | None]:
         """In a fed folder, a file's name says which layer it gives. None if that is in doubt."""
-        if watch.rank != 3:
+        if watch.rank != Rank.FOLDER:
             return lambda path: watch.layer
         home, unlike = (
             os.path.realpath(watch.path),
