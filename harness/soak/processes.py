@@ -159,6 +159,7 @@ class SimulatedDesk(desk_thread.DeskThread):
         pair = SimpleNamespace(
             replica_node=self._front, revisions=self.revisions, subscribers=[], wake=lambda: None, busy_s=0
         )
+        pair.alone_s = 0  # No desk here judges without its replica.
         super().__init__(cluster, site, pair)
         self._endpoint = network.attach(replica_node.status.name, {"host": self.handler})
         self._due_s = 0.0
