@@ -52,7 +52,7 @@ def test_no_restore_gives_a_reading_another_round_s_zero_or_leaves_it_waiting(tm
     Trial(seed, tmp_path, works=seed % 4 > 0, setbacks=seed % 3 > 0).play()
 
 
-@pytest.mark.parametrize("seed", range(40))
+@pytest.mark.parametrize("seed", [*range(40), 7000452])
 def test_no_damaged_file_or_message_ends_the_feed_or_costs_a_later_record(tmp_path, seed):
     damage(seed, tmp_path)
 

@@ -242,7 +242,7 @@ def _hidden(head: Head, top: int, is_alone: bool) -> Iterator[tuple[int, str]]:
 
 def _uncut(head: Head, line: str) -> str:
     """A logger that was stopped within a line writes its next header right behind the rest of that."""
-    first = head.lines[0].strip() if head.lines else ""
+    first = head.lines[0].strip() if head.layout.header.logger and head.lines else head.header
     if first and line.strip().endswith(first):
         return line[line.rindex(first) :]
     start = "".join(first.partition(head.layout.declared.separator)[:2])
