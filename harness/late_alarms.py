@@ -94,13 +94,18 @@ class Watch:
 
 
 def spells(said, on_rounds, off_rounds):
-    """`said` is 1, 0 or NaN by tick. Yields the listed ticks of each spell, and the one that makes it due."""
+    """`said` is 1, 0 or NaN by tick. Yields the listed ticks of each spell, and the one that makes it due.
+
+    With -1, a reading may be apart or sound. It counts towards no rise, and ends no spell.
+    """
     count, quiet, ticks, due = 0, 0, [], None
     for tick, is_listed in enumerate([*said, *[0] * off_rounds]):
         if is_listed == 1:
             count, quiet = count + 1, 0
             ticks.append(tick)
             due = tick if due is None and count >= on_rounds else due
+        elif is_listed == -1:
+            count, quiet = max(count - 0.5, 0), 0
         elif is_listed == 0:
             count, quiet = max(count - 0.5, 0), quiet + 1
             if quiet >= off_rounds:
@@ -141,7 +146,9 @@ class LateAlarms:
     def _conditions(self):
         rows, on = self.records.rows, self.delays.on_rounds
         unknown = np.where(np.isnan(rows), np.nan, 0)
-        yield "outlier", "an outlier", self.listed + unknown, on
+        # Behind a feed, a member of a failed crowd is apart if the others' spells are serious.
+        in_a_crowd = (abs(rows - self.records.levels) > THRESHOLD) & (self.listed == 0) & self.records.is_fed
+        yield "outlier", "an outlier", self.listed - in_a_crowd + unknown, on
         yield "limit", "beyond low", (rows < LOW) + unknown, on
         yield "limit", "beyond high", (rows > HIGH) + unknown, on
         yield "limit", "beyond low or high", ((rows < LOW) | (rows > HIGH)) + unknown, on
@@ -227,9 +234,9 @@ class LateAlarms:
     def _was_reset(self, sensor, said, ticks, last):
         """Before step `last`, by an operator who had seen some listings, if the later ones make no spell."""
         for deed in (each for each in self._resets(sensor) if each.step < last):
-            unseen = np.where(said == 0, 0, np.nan)
+            unseen = np.where(said <= 0, said, np.nan)
             unseen[[t for t in ticks if self.came[t, sensor][0] > deed.seen_step]] = 1
-            if np.nansum(unseen) < len(ticks) and not any(
+            if np.sum(unseen == 1) < len(ticks) and not any(
                 spells(unseen, self.delays.on_rounds, self.delays.off_rounds)
             ):
                 return True

@@ -48,7 +48,7 @@ class Records:
         order = dice.sample(range(SENSORS), SENSORS)
         self.loggers = [frozenset(order[first::LOGGERS]) for first in range(LOGGERS)]
         # Some hangers read like so few others that a missing logger makes them look like outliers.
-        levels = [600 if sensor < 12 else 200 for sensor in range(SENSORS)]
+        self.levels = levels = [600 if sensor < 12 else 200 for sensor in range(SENSORS)]
         self.rows = np.array([[level + dice.randrange(9) for level in levels] for _ in range(TICKS)], float)
         for sensor in dice.sample([*range(9), 12, 13], dice.randint(2, 6)):
             self._damage(sensor, levels[sensor])

@@ -196,7 +196,7 @@ class Outliers:
             episode = self.found[new_id(f"outlier-{mark.sensor}-{number}", self.taken)] = Episode(number, 1)
             self.cases[mark.sensor] = Case(episode, [mark])
         elif case.is_set_aside or not any(each.has_in_deadband(mark) for each in case.shown):
-            case.shown.append(mark)
+            case.shown = [mark] if case.is_set_aside else [*case.shown, mark]
             case.rise(number)
         else:
             case.episode.relapses.append(number)
@@ -212,6 +212,7 @@ class Outliers:
         is_near = abs(before[:, None] - truth.steps[last + 1 : number + 1, sensor]) <= 2 * truth.d(sensor)
         is_astray = any(each.certain for each in serious) and len(truth.under) == 1 and not is_near.any()
         if case.is_set_aside and (is_astray or (sensor, number) in self.rises):
+            case.shown = []
             case.rise(number)
 
     def restore(self):

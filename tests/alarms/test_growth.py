@@ -72,6 +72,15 @@ def test_an_unacknowledged_alarm_pages_no_value_that_it_has_shown(tmp_path):
     assert values(events) == [-6000, 5000]
 
 
+def test_a_value_that_was_acknowledged_pages_again_though_a_later_page_is_not(tmp_path):
+    site, panel, events = small_site(tmp_path), Panel(), []
+    for tick, distance in enumerate([9000] * 5 + [100] * 5 + [9000] * 5 + [100] * 5):
+        events += panel.take_round(at(site, tick, distance), site)
+        if tick == 3:
+            acknowledge_all(panel)
+    assert values(events) == [13_000, 4100, 13_000]
+
+
 def distances_paged(tmp_path, course):
     site, panel = small_site(tmp_path), Panel()
     events = (e for tick, each in enumerate(course) for e in panel.take_round(at(site, tick, each), site))

@@ -61,11 +61,18 @@ class Growth(Struct, omit_defaults=True):
     def tell(self, sensors: Ranges, grown: Grown, decision: Decision, round: int) -> None:
         """These sensors will raise an alarm by this verdict."""
         for sensor, mark in grown.marks.items():
-            mark.is_shown |= is_among(sensor, sensors)
+            if is_among(sensor, sensors):
+                self.courses.of[sensor].show(mark)
         breaches = (each for channel in decision.channels for each in channel.beyond if each.furthest)
         for breach in sorted(breaches, key=lambda each: each.limit in WIDER):
             bound = StoredSample(breach.furthest[-1][1], round, decision.revision)
             self.bound(common(breach.sensors, sensors), bound)
+
+    def acknowledge(self, sensors: Ranges) -> None:
+        """The values that they have shown may page again."""
+        for sensor, course in self.courses.of.items() if sensors else ():
+            if course.shown and is_among(sensor, sensors):
+                course.shown = []
 
     def bound(self, sensors: Ranges, sample: StoredSample) -> None:
         put_in(self.bounds, marked(sensors, sample))

@@ -78,8 +78,6 @@ class ListedReading(Struct, array_like=True, gc=False):
     quiet: int = 0
     """The sound readings since the listing before it."""
     is_mark: bool = False
-    is_shown: bool = False
-    """A page has shown this mark."""
 
 
 class News(NamedTuple):
@@ -102,6 +100,8 @@ class Course(Struct, omit_defaults=True):
     """The instants of the listings that have had their say. No verdict brings those again."""
     fallen: list[ListedReading] = field(default_factory=list)
     """The last listing of each value that has."""
+    shown: list[ListedReading] = field(default_factory=list)
+    """The marks that pages have shown since its alarm was last acknowledged."""
     marks: list[ListedReading] = field(default_factory=list)
     """Those of the last spell. This and what follows spare it from reading all listings in every round."""
     began: int = 0
@@ -128,7 +128,9 @@ class Course(Struct, omit_defaults=True):
         self.count = self.count + ABSENCES_TO_FORGET if is_news else max(self.count - 1, 0)
         self.is_stale |= is_news and (own.is_grave or self.count >= ABSENCES_TO_FORGET * rule.on)
         if mark and own.certain and not is_news and not self.is_comparable(own, mark):
-            own.is_mark, own.is_shown, self.is_stale = True, mark.is_shown, True  # Values can tell again.
+            own.is_mark = self.is_stale = True  # Values can tell again.
+            if self.has_shown(mark):
+                self.show(own)
 
     def insert(self, own: ListedReading, rule: Delays, sound: Callable[[int, int], int]) -> None:
         """`sound` counts the sound readings from one instant up to another."""
@@ -145,8 +147,7 @@ class Course(Struct, omit_defaults=True):
     def replace(self, old: ListedReading, new: ListedReading) -> None:
         """By another verdict's listing on its instant. A mark stays unless that lies elsewhere."""
         new.quiet, new.time_ms = old.quiet, old.time_ms or new.time_ms
-        if old.is_mark and self.covers(old, new):
-            new.is_mark, new.is_shown = True, old.is_shown
+        new.is_mark = old.is_mark and self.covers(old, new)
         self.listings[self._index(old.instant)] = new
         self.is_stale |= old.is_mark or old.value != new.value or bool(self.fallen)
 
@@ -165,6 +166,7 @@ class Course(Struct, omit_defaults=True):
         self._set_quiet(index, quiet if quiet < rule.reach else LONG)
         others = [each for each in self.fallen[-_KEPT_FALLEN:] if not self.covers(each, old, _SAME_SHARE)]
         self.fallen, self.is_stale = [*others, old], True
+        self.shown = [each for each in self.shown if each.instant != old.instant]
 
     def news(self, rule: Delays) -> list[News]:
         """Marks what has lasted since it was last asked. The gravest comes last."""
@@ -182,11 +184,12 @@ class Course(Struct, omit_defaults=True):
             self.forget(self.listings)
             own.quiet, self.quiet, self.listings, alike = LONG, quiet, [own], [own]
         for mark in ([each for each in alike if each.is_mark] or alike)[-1:]:
-            mark.is_mark = mark.is_shown = self.is_stale = True
+            mark.is_mark = self.is_stale = True
+            self.show(mark)
 
     def unmark(self, instant: int) -> None:
-        own = self.listings[self._index(instant)]
-        own.is_mark, own.is_shown, self.is_stale = False, False, True
+        self.listings[self._index(instant)].is_mark, self.is_stale = False, True
+        self.shown = [each for each in self.shown if each.instant != instant]
 
     @property
     def has_marks(self) -> bool:
@@ -225,8 +228,10 @@ class Course(Struct, omit_defaults=True):
                 self.forget([each for each in self.listings if each.is_mark][:-_KEPT_MARKS])
 
     def has_shown(self, own: ListedReading) -> bool:
-        shown = (each for each in self.listings if each.is_shown and self.is_comparable(each, own))
-        return any(self.covers(each, own) for each in shown)
+        return any(self.is_comparable(each, own) and self.covers(each, own) for each in self.shown)
+
+    def show(self, mark: ListedReading) -> None:
+        self.shown = [*self.shown[-_KEPT_MARKS:], mark]
 
     def is_comparable(self, one: ListedReading, other: ListedReading) -> bool:
         return one.revision == other.revision or self.terms[one.revision].is_like(self.terms[other.revision])
@@ -250,7 +255,7 @@ class Course(Struct, omit_defaults=True):
         return not own.certain and any(self.covers(each, own, _SAME_SHARE) for each in self.fallen)
 
     def note_terms(self, revision: int, terms: Terms) -> None:
-        used = {each.revision for each in (*self.listings, *self.fallen)}
+        used = {each.revision for each in (*self.listings, *self.fallen, *self.shown)}
         self.terms = {each: self.terms[each] for each in sorted(used)} | {revision: terms}
 
     def _is_news(self, own: ListedReading, mark: ListedReading | None) -> bool:
@@ -370,7 +375,8 @@ class Courses(Struct, omit_defaults=True):
         if course := self.of.get(sensor):
             told = (part for part in course.spells(LONG) if any(each.is_mark for each in part))
             course.forget([each for part in told for each in part])
-            course.fallen, course.marks, course.last_mark, course.is_stale = [], [], None, True
+            course.fallen, course.shown, course.marks = [], [], []
+            course.last_mark, course.is_stale = None, True
 
     def settle(self) -> None:
         """For new delays, which must make no news of listings that had come to rest."""

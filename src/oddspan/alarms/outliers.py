@@ -1,6 +1,6 @@
 """Outliers' alarms. `marks.py` says when a sensor's readings are news, and `latch.py` how an alarm ends.
 
-1. Each new mark pages. While its alarm is unacknowledged, one that lies where a page has shown does not.
+1. Each new mark pages. But an unacknowledged alarm pages no value twice.
 2. A spell is *serious* if one of its marks has a distance of 2 d. Its end may only mean that others have
    failed alike. So an acknowledged alarm then pages once, unless the value is known to be back within 2 d of
    `before`, or the marks were uncertain and missing sensors have returned.
@@ -225,13 +225,16 @@ class OutlierAlarms(Struct, omit_defaults=True):
         if is_again and not found.former:
             news.relapsed.append(case.alarm)
         case.is_astray = False
-        if is_again and not _pages(case.alarm, heed, news) and course.has_shown(mark):
+        if _pages(case.alarm, heed, news):
+            course.shown = []
+        elif is_again and course.has_shown(mark):
             news.unseen.append(case.alarm)
             return
         is_anew = not found.former and not any(rise.alarm == case.alarm for rise in news.rises[-1:])
         case.size = max(DEADBAND * course.gravity(mark), 0 if is_anew else case.size)
         case.certain, case.is_proved = mark.certain, case.is_proved or mark.certain
-        mark.is_shown, case.disproved = True, False
+        case.disproved = False
+        course.show(mark)
         news.rises.append(_rise(case, mark, is_again, time_ms))
 
     def _open(
@@ -262,6 +265,7 @@ class OutlierAlarms(Struct, omit_defaults=True):
                 case, course, spell, site, at.chronology
             )
             if case.is_astray and _pages(case.alarm, heed, news):
+                course.shown = []
                 news.rises.append(_rise(case, spell[-1], True, None))
             elif case.is_astray:
                 news.unseen.append(case.alarm)
