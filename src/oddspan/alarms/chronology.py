@@ -89,10 +89,8 @@ class Chronology(Struct, omit_defaults=True):
         self.size += sum(each[2].size for each in around)
         while self.size > _MOST_RANGES and len(self.spans) > _LEAST_SPANS:
             self.size -= self._coarsen() or self._forget()
-        if decision.reason == PEAKS:
-            return Placement(instant, late, own, earlier, decision.rivals, [], self)
         near = [(instant - site.alarms.off_rounds, instant + site.alarms.off_rounds)]
-        set_back = [] if common(near, self.rivalled) else decision.rivals
+        set_back = [] if decision.reason == PEAKS or common(near, self.rivalled) else decision.rivals
         if is_rival := earlier is not None and (bool(decision.rivals) or own.rivals(earlier)):
             nearest = sorted(self.rivalled, key=lambda each: abs(each[1] - instant))[:_RIVALLED_RANGES]
             self.rivalled = union(sorted(nearest), [(instant, instant + 1)])
