@@ -34,6 +34,8 @@ Records from the future were first to be late verdicts on a clock of their own. 
 
 ## Reading
 
+This was the reader until 0.4.1. [Declarations](declared-sources.md) have replaced it.
+
 A whole file is refused for one fault, and a live one cannot be. A batch that the reader refuses is halved until the faulty lines stand alone. `ERR` and doubted markers cost only their cell.
 What earlier lines have proved, such as the order of a date, is kept. Otherwise a file that was read on 31.03. would stop on 01.04.
 

@@ -8,4 +8,4 @@
 
 **Fix.** That rule is gone. The cost is that [half a line](half-a-line-in-a-fed-folder.md) is again taken as whole under this setting, as in 0.4.0.
 
-**Test.** `test_a_grown_file_s_unended_line_counts_if_the_site_says_that_it_is_whole`.
+**Test.** `test_an_unended_line_is_held_until_its_source_declares_whole_files`, since [sources are declared](../declared-sources.md).

@@ -7,6 +7,7 @@ import pytest
 from harness.feeds import append, readings, wired_site
 from harness.made_servers import chirpstack, csijson, things_stack
 from oddspan.feed import listing
+from oddspan.site.load import load_site
 
 TIME, UNIX = "2027-03-25T08:00:00Z", 1805961600
 TOPIC = '[sources.pier]\ntopic = "mqtt://broker/pier/#"\n'
@@ -256,3 +257,19 @@ def test_one_damaged_cell_pins_no_decimal_mark(begin, path):
     bench, logger = begin(at=1)
     append(path, f"time;H1\n{logger.stamp(0)};601,60\n{logger.stamp(1)};1,002\n")
     assert judged(bench) == [602] and "may mark thousands" in bench.warning
+
+
+def test_a_column_that_was_pinned_as_a_flag_is_read_once_it_is_a_sensor_s(begin, path, tmp_path):
+    bench, _ = begin()
+    append(path, f"time,H1,State St\n{TIME},601,609\n")
+    assert judged(bench) == [] and "'State St' is '609'" in bench.warning
+    table = wired_site(tmp_path / "revised", 9).folder / "sensors.csv"
+    table.write_text(table.read_text().replace("H9", "State St"))
+    bench.revise(load_site(table.parent, live=True))
+    assert judged(bench) == [601, 609]
+
+
+def test_a_wildcard_in_ignore_hides_no_damaged_line_and_no_new_header(begin, path):
+    bench, logger = begin(at=1, more=declared(path, 'ignore = ["*", "n"]'))
+    append(path, f"n,time,H1,H2\n1,{TIME},601,602\n2,noon,1,2\nn,time,H2,H1\n3,{logger.stamp(1)},604,603\n")
+    assert judged(bench) == [601, 602, 603, 604] and "'noon' is not a date" in bench.warning

@@ -54,6 +54,10 @@ class Head(NamedTuple):
         separator = self.layout.declared.separator
         return split_row([line], separator)[0] if '"' in line else line.rstrip("\r\n").split(separator)
 
+    def is_ignored(self, line: str) -> bool:
+        """Whether `ignore` lists the first cell of a line that is no record. No wildcard counts here."""
+        return "".join(self.cells(line)[:1]).strip() in (self.layout.declared.stated.ignore or ())
+
     def is_dated(self, cells: Sequence[str]) -> bool:
         return any(A_STAMP.search(cells[n]) for n in self.layout.clock if n < len(cells))
 
@@ -155,7 +159,7 @@ class Heads:
         cells = [cell.strip().strip('"') for cell in re.split(r"[,;\t|]", line)]
         if _A_TITLE.match(line) or (head and _uncut(head, line) != line):
             return True
-        if len(cells) < 2 or (head and head.layout.ignores(cells[0])):
+        if len(cells) < 2:
             return False
         index, own = self._roster.index, head.layout.headings if head else []
         clocks = {*filter(None, (own[n] for n in head.layout.clock))} if head else set()
@@ -166,7 +170,7 @@ class Heads:
         if sum(x in known or sensor_and_unit(x, index)[0] is not None for x in {*cells}) > 1:
             return True
         word = "".join(cells[head.layout.clock[0] :][:1]) if head else ""
-        if not (head and word) or " " in word.partition(" (")[0]:
+        if not (head and word) or head.is_ignored(line) or " " in word.partition(" (")[0]:
             return False
         has_figures = index.get(head.layout.name_in(cells) or "") is not None or any(map(of_a_record, cells))
         return word in clocks or (len({*cells}) == len(cells) and not has_figures)
@@ -247,4 +251,5 @@ def _uncut(head: Head, line: str) -> str:
         return line[line.rindex(first) :]
     start = "".join(first.partition(head.layout.declared.separator)[:2])
     at = line.find(start) if len(start) > 1 else -1
-    return line[at:] if at > 0 and _OF_A_CUT.search(line[:at]) else line
+    is_a_head = _A_TITLE.match(line[at:]) or head.layout.headings[head.layout.clock[0]] in line[at:]
+    return line[at:] if at > 0 and is_a_head and _OF_A_CUT.search(line[:at]) else line

@@ -62,55 +62,57 @@ class RowIntake:
         return number
 
     def finish(self, ahead: AheadRecords) -> tuple[list[SourcedRecords], list[tuple[int, Fault]]]:
-        """With the faults, each after its line."""
+        """With the faults, each after its line. A cell's *kind* is its outlet under its revision."""
         lines = np.repeat(np.arange(len(self._times)), self._counts)
         times, values = np.array(self._times, np.int64), np.array(self._values, np.float64)
         revisions, count = self._eras.revisions(times)[lines], len(self._eras.sites)
         keys, kinds = np.unique(np.array(self._cells, np.int64) * count + revisions, return_inverse=True)
         outlets = [self._outlets[key] for key in (keys // count).tolist()]
-        own = [
-            self._roster.bearer(x.bearers, n) for x, n in zip(outlets, (keys % count).tolist(), strict=True)
+        terms = [
+            (self._roster.bearer(each.bearers, revision), each.label, revision)
+            for each, revision in zip(outlets, (keys % count).tolist(), strict=True)
         ]
-        sensors, layers = (np.array(each, np.int64)[kinds] for each in (own, [x.layer for x in outlets]))
+        sensors = np.array([each[0] for each in terms], np.int64)[kinds]
+        layers = np.array([each.layer for each in outlets], np.int64)[kinds]
         times, values, doubts = times[lines], np.where(np.isfinite(values), values, np.nan), self._doubts
-        self._clear()
         faults, kept = list[tuple[int, Fault]](), sensors >= 0
+        self._clear()
+
+        def hold(cell: int, cause: str) -> None:
+            faults.append((int(lines[cell]), Fault(cause, (outlets[kinds[cell]].column,))))
+
         for layer in Layer:
-            if len(cells := np.flatnonzero(layers == layer)):
+            if (own := layers == layer).any():
                 unfit = ahead.unfit(
-                    layer, self._roster.names, sensors[cells], times[cells], values[cells], lines[cells]
+                    layer, self._roster.names, sensors[own], times[own], values[own], lines[own]
                 )
                 faults += ((line, Fault(cause)) for line, cause in unfit.items())
                 kept &= ~np.isin(lines, [*unfit])
         present, firsts = np.unique(kinds[kept], return_index=True)
-        labelled = [
-            (own[n], outlets[n].label, int(keys[n] % count)) for n in present[np.argsort(firsts)].tolist()
-        ]
-        self._check_units([each for each in labelled if each[1]])
-        causes = [
-            self._fitting.get((x, each.label, n), "")
-            for x, each, n in zip(own, outlets, (keys % count).tolist(), strict=True)
-        ]
+        self._check_units([terms[n] for n in present[np.argsort(firsts)].tolist() if terms[n][1]])
+        causes = [self._fitting.get(each, "") for each in terms]
         for cell in np.flatnonzero(kept & np.array([*map(bool, causes)], bool)[kinds]).tolist():
-            faults.append((int(lines[cell]), Fault(causes[kinds[cell]], (outlets[kinds[cell]].column,))))
+            hold(cell, causes[kinds[cell]])
             kept[cell] = False
         codes = {label: self._eras.units.code(label) for label in {each.label for each in outlets}}
         labels = np.array([codes[each.label] for each in outlets], np.uint16)[kinds]
-        taken, is_read = (
-            Taken(times, sensors, plausible(values), labels, np.full(len(values), np.nan)),
-            kept & (layers == Layer.READINGS),
+        taken = self._in_range(
+            Taken(times, sensors, values, labels, values), kept & (layers == Layer.READINGS)
         )
-        taken.values[is_read] = self._eras.in_range(
-            Taken._make(each[is_read] for each in taken._replace(values=values))
-        )
-        taken.blanked[is_read] = np.where(np.isnan(taken.values), values, np.nan)[is_read]
         for cell, cause in doubts.items():
             # Outside the range, a marker is no reading in any case.
             if kept[cell] and (np.isnan(values[cell]) or not np.isnan(taken.values[cell])):
-                faults.append((int(lines[cell]), Fault(cause, (outlets[kinds[cell]].column,))))
+                hold(cell, cause)
             kept[cell] &= not np.isnan(values[cell])
             taken.values[cell] = taken.blanked[cell] = np.nan
         return [*self._deliveries(taken, kept, outlets, kinds)], faults
+
+    def _in_range(self, taken: Taken, readings: NDArray[np.bool_]) -> Taken:
+        values = plausible(taken.values)
+        values[readings] = self._eras.in_range(Taken._make(each[readings] for each in taken))
+        return taken._replace(
+            values=values, blanked=np.where(readings & np.isnan(values), taken.values, np.nan)
+        )
 
     def _deliveries(
         self, taken: Taken, kept: NDArray[np.bool_], outlets: list[Outlet], kinds: Ints

@@ -26,7 +26,7 @@ from oddspan.errors import UserError
 from oddspan.feed.ahead import AheadRecords
 from oddspan.feed.eras import Eras
 from oddspan.feed.habits import Habits, Loggers
-from oddspan.feed.heads import Head, Heads
+from oddspan.feed.heads import Head, Heads, Opening
 from oddspan.feed.held import Held, Stage
 from oddspan.feed.intake import RowIntake, SourcedRecords
 from oddspan.feed.layout import ColumnLayout, Fault
@@ -240,48 +240,39 @@ class PieceReader:
 
     def _table(self, part: _Part, first: int, lines: list[str], is_open: bool = False) -> None:
         """An opening must not keep a line that `is_open`, as more may be added to it."""
-        piece, is_wanted, row, stop = part.piece, part.wanted(), first, first + len(lines)
+        piece, row, stop = part.piece, first, first + len(lines)
         kept = [] if is_open else lines
-        span = (self._heads.begin if first % FILE_ROWS == 1 else self._heads.at)(piece, first, kept)
+        opening = (self._heads.begin if first % FILE_ROWS == 1 else self._heads.at)(piece, first, kept)
         while row < stop:
-            head, end = span.head, min(span.stop or stop, stop)
-            if isinstance(head, Head):
-                sample = (
-                    head.cells(x)
-                    for each in (head.records, lines[row - first :])
-                    for x in each[:KNOWN_BY_LINES]
-                )
-                habits = self._habits(part, head.layout, sample)
-            for row, line in enumerate(lines[row - first : end - first], row):  # noqa: B020
-                if not line.strip():
-                    continue
-                if isinstance(head, str):
-                    cause = (
-                        None
-                        if row < span.first
-                        else _for_a_message(head, lines)
-                        if piece.stream == MESSAGE and not part.declared
-                        else head
-                    )
-                elif row < span.first:
-                    cause = head.hidden.get(row - span.start)
-                elif is_wanted(row):
-                    cause = self._line(part, row, head, line, habits)
-                else:
-                    cause = "" if self._heads.is_header(head, line) else None
-                if (
-                    cause is not None
-                    and row > span.start
-                    and row >= span.first
-                    and self._heads.is_header(None if isinstance(head, str) else head, line)
-                ):
-                    span = self._heads.begin(piece, row, kept[row - first :], span)
-                    break
-                if cause and is_wanted(row):
-                    part.add(row, Fault(cause))
+            end = min(opening.stop or stop, stop)
+            if row := self._under(part, opening, row, lines[row - first : end - first]):
+                opening = self._heads.begin(piece, row, kept[row - first :], opening)
+            elif (row := end) < stop:
+                opening = self._heads.at(piece, row, kept[row - first :])
+
+    def _under(self, part: _Part, opening: Opening, first: int, lines: list[str]) -> int:
+        """Reads lines up to a further header. Returns that one's row, or else 0."""
+        head, is_wanted = opening.head, part.wanted()
+        if isinstance(head, Head):
+            sample = map(head.cells, [*head.records[:KNOWN_BY_LINES], *lines[:KNOWN_BY_LINES]])
+            habits = self._habits(part, head.layout, sample)
+        elif part.piece.stream == MESSAGE and not part.declared:
+            head = _for_a_message(head, lines)
+        for row, line in enumerate(lines, first):
+            if not line.strip():
+                continue
+            if row < opening.first:
+                cause = head.hidden.get(row - opening.start) if isinstance(head, Head) else None
             else:
-                if (row := end) < stop:
-                    span = self._heads.at(piece, row, kept[row - first :])
+                own = head if isinstance(head, Head) else None
+                cause = head if isinstance(head, str) else ""
+                if own and is_wanted(row):
+                    cause = self._line(part, row, own, line, habits)
+                if cause is not None and row > opening.start and self._heads.is_header(own, line):
+                    return row
+            if cause and is_wanted(row):
+                part.add(row, Fault(cause))
+        return 0
 
     def _line(self, part: _Part, row: int, head: Head, line: str, habits: HabitsOf) -> str | None:
         """None if it is a record. Otherwise why it is held, or nothing for a remark."""
@@ -295,12 +286,10 @@ class PieceReader:
                 raise UserError("a quote is left open")
             self._row(part, row, head.layout, cells, habits)
         except Exception as error:
-            cause, is_a_message = _cause_of(error), part.piece.stream == MESSAGE
-            has_figures = (
-                A_STAMP.search(line) or any(map(is_number, cells)) or line.lstrip('" ')[:1].isdigit()
-            )
-            is_a_remark = not (has_figures or is_a_message) or line.strip() in map(str.strip, head.lines)
-            return "" if is_a_remark or head.layout.ignores("".join(cells[:1]).strip()) else cause
+            cause, starts_as_a_number = _cause_of(error), line.lstrip('" ')[:1].isdigit()
+            has_figures = starts_as_a_number or A_STAMP.search(line) or any(map(is_number, cells))
+            is_known = head.is_ignored(line) or line.strip() in map(str.strip, head.lines)
+            return cause if (has_figures or part.piece.stream == MESSAGE) and not is_known else ""
         return None
 
     # From rows to records

@@ -1,6 +1,7 @@
 """The declaration by which a piece is read: its source's own, or else one that has been proposed and pinned.
 
-A proposal is made once for each header or form of message. It stays until `[readings]` changes.
+A proposal is made once for each header or form of message. It stays until `[readings]` changes, or a column
+to which it has given a role becomes a sensor's.
 """
 
 import hashlib
@@ -96,14 +97,16 @@ class Pins:
         return piece.source, piece.layer, form, self._terms(piece.layer, self._shares_warmth())
 
     def _pin(self, piece: Piece, form: str) -> tuple[ProposedForm | None, bool]:
-        """With whether it was made under the present `[readings]`."""
+        """With whether it still counts."""
         if (key := self._key(piece, form)) not in self._pinned:
             sql = "SELECT terms, body FROM pins WHERE (source, layer, form) = (?, ?, ?)"
             if not (found := self._db.execute(sql, key[:3]).fetchone()):
                 return None, False
-            if found[0] != key[3]:
-                return msgpack.decode(found[1], type=ProposedForm), False
-            self._pinned[key] = msgpack.decode(found[1], type=ProposedForm)
+            pin = msgpack.decode(found[1], type=ProposedForm)
+            roles = filter(None, [*pin.declared.only, pin.declared.temperature_column])
+            if found[0] != key[3] or any(self.proposer(piece).sensor(each) is not None for each in roles):
+                return pin, False
+            self._pinned[key] = pin
         return self._pinned[key], True
 
     def _keep(self, piece: Piece, form: str, proposal: ProposedForm) -> ProposedForm:

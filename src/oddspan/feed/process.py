@@ -1,7 +1,7 @@
 """The feed's process. Each step moves records as far as they can go.
 
     files.py, mqtt.py    take what has come into the spool, whether or not any station is up
-    pieces.py            reads it by the site's settings, which the stations tell
+    pieces.py            reads it by the site's declarations, which the stations tell
     cells.py, rounds.py  put the records on rounds, and have `judge.py` judge those
     link.py              hands the verdicts to the stations, until they are saved
     audit.py             asks what the log covers, if the spool is new or the log has been restored

@@ -95,10 +95,6 @@ class Headed(Sheet):
     def head_lines(self) -> int:
         return len(self._head)
 
-    def go_on_with(self, path: Path, first_row: int, numerals: Numerals) -> None:
-        """Read the records of this file next. It has the same head."""
-        self.path, self.first_row, self.numerals, self._odd_rows = path, first_row, numerals, {}
-
     def is_record(self, row: Row) -> bool:
         values = self._values_of(row)
         if not all(map(self.numerals.reads, values)) or (self._names and row == self.own_header):
