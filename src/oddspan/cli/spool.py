@@ -52,9 +52,8 @@ def recover_revisions(
                 raise UserError(
                     "say with --keep-newer or --no-keep-newer which is to be in force from now on"
                 )
-            keep_newer = typer.confirm(
-                "Keep the newer ones in force? They have none of the lost changes unless listed"
-            )
+            question = "Is the last of the newer ones to be in force from now on, and not the last lost one?"
+            keep_newer = typer.confirm(question, default=None)
         revisions = [] if discard else loss.to_save(bool(keep_newer))
         if not yes:
             giving_up = "Give the lost revisions up, and judge all readings since by the log's?"

@@ -121,7 +121,6 @@ class Eras:
         self.spool, self.sites, self.digests = spool, history.sites, history.digests
         self.names = {*history.site.names}
         """Of all sensors that the site has had."""
-        self.lost_names = {*cells.names} - self.names
         self._saved_ms = [each.saved_ms or 0 for each in history.revisions]
         self._numbers = {digest: number for number, digest in enumerate(history.digests)}
         self._gauging = lru_cache(KEPT_REVISIONS)(lambda number: Gauging(history.sites[number], cells))
