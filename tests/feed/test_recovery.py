@@ -864,3 +864,14 @@ def test_retiring_a_sensor_in_a_wrong_unit_ends_its_warning_and_loses_no_reading
     append(site.folder / "site.toml", "[channels.coarse]\nresolution = 1\nhigh = 5\n")
     bench.revise(edited(site, "H8,strain", "H8,coarse"), dated=True)
     assert values_of(saved(bench)[0])[7].value == 1 and "H8" not in bench.warning
+
+
+def test_a_second_record_is_judged_among_the_readings_that_only_the_log_still_has(begin, path):
+    bench, logger = begin(at=1)
+    append(path, long(logger, range(2), range(4)))
+    bench.hear(("south", long(logger, range(2), range(4, 8))))
+    saved(bench)
+    bench.lose_folder()
+    saved(bench)
+    append(path, f"{logger.stamp(0)},H1,900\n")
+    assert [readings(each) for each in saved(bench)] == [[900, *logger.values(0)[1:]]]

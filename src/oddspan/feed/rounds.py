@@ -179,6 +179,8 @@ class Rounds:
         had_any = False
         for due in list(rivals.due(db, range(first, head), now_s - wait_s, size)):
             this, whose = self.cells.load(due.place), np.zeros(self.cells.width, bool)
+            if self.recall.wanted or not self.recall.fill(this, self.eras.at(due.place).site):
+                break
             for cell, (value, label) in due.values.items():
                 this.cells["value"][cell], this.cells["label"][cell], whose[cell[0]] = value, label, True
             hearings, digest = self.eras.hearings(this), b""
