@@ -17,7 +17,7 @@ open, three of them with no traced cause. The trials' checker had five allowance
 | Keep waiting reading by reading | Seeds 13, 4800442, 4801160 and 4800730 fail, even with the allowances |
 | Delete `lost.py`, and go on under the backup's revisions | 23 of 100 seeds failed in a prototype |
 | The feed hands the lost revisions back by itself | Not built. A gateway's key could then write revisions, and a restore that is meant to undo a revision could not |
-| **The feed stands still, and one command saves them all again or gives them all up** | Those four seeds pass. The checker has no allowance left |
+| **The feed stands still, and one command saves them all again or gives them all up** | Those four seeds pass, and the checker has no allowance left. Of 450 fresh seeds one failed, in reading a rotated file |
 
 The last has a price: between the restore and the command, the feed judges nothing, so no damage pages. The standstill itself pages, with the command in
 its text. A restore is always an operator's work, so one is at hand. Where no revision is lost, nothing changes.
