@@ -8,7 +8,7 @@ A round of a feed with 6,000 sensors and 60 outliers took 33 to 44 ms, mostly fo
 
 ## The rule
 A page leaves a mark with a deadband. Listings outside it are news, and news that lasts pages. A new spell has no mark.
-[The manual](../docs/alarms.md#rising) has all five rules in 281 words. A change to a sensor's listings makes the rule
+[The manual](../docs/alarms.md#rising) has all five rules in under 300 words. A change to a sensor's listings makes the rule
 read them again from the start, so late records need no rules of their own.
 
 ## What it gains
@@ -52,6 +52,8 @@ Each came from a test of the old rules, or from reading the prototype against on
 - **A fallen listing excuses uncertain ones within d.** Without that, a logger that uploads less often than `carry_seconds` pages its twins at each upload.
   The first try excused a whole deadband, which hid 3 d of damage behind a dead logger. The second remembered only fallen marks, and the third only the last listing; a lorry undid both.
 - **A reading stands in until its next is due,** if that is longer than `carry_seconds`. Daily gauges would otherwise never be compared.
+- **A value counts as shown only until the next acknowledgement.** The prototype remembered all pages. In one of 1,750 seeds of late records, a sensor then returned
+  in silence to a grave overload that had been acknowledged long before, as a slighter page still awaited its acknowledgement. The cure costs a swinging gauge one more page for each acknowledgement.
 - **Limits page only for a move outwards.** With the plain rule, each overload that receded paged again.
 
 ## Two truths with one input

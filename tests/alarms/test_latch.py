@@ -365,9 +365,12 @@ def test_a_new_slope_or_unit_is_no_growth_and_hides_none(tmp_path, edit, distanc
 
 
 @pytest.mark.parametrize(
-    ("cycle", "rises"), [("WW-", [24]), ("W-", [28, 31]), ("W-W--", [37, 39]), ("W--", []), ("WW" + "-" * 18, [])]
+    ("cycle", "rises"),
+    [("WW-", [24]), ("W-", [28, 31]), ("W-W--", [37, 39]), ("W--", []), ("WW" + "-" * 18, [])],
 )
-def test_each_value_that_shows_in_over_a_third_of_the_rounds_raises_the_alarm_again_once(tmp_path, cycle, rises):
+def test_each_value_that_shows_in_over_a_third_of_the_rounds_raises_the_alarm_again_once(
+    tmp_path, cycle, rises
+):
     rows = bridge(140)
     rows[5:, SLACK] = 6400
     rows[20:, SLACK] = np.resize([18_000 if each == "W" else 6400 for each in cycle], 120)

@@ -454,7 +454,7 @@ class BeyondNow:
 
 @dataclass(frozen=True)
 class Escalation:
-    """An alarm was raised again, because its reading had become much worse."""
+    """An alarm was raised again, because its reading had left its deadband, or it had failed again."""
 
     round: int
     time: str
