@@ -606,3 +606,12 @@ def test_an_unseen_headless_copy_keeps_the_head_before_whatever_it_begins_with(b
     bench.run()
     append(path.with_name("pier.csv.2"), first + logger.lines([1]))
     assert_all_judged(bench, logger, range(2))
+
+
+def test_a_namesake_s_copy_in_a_neighbouring_folder_gives_no_warning(begin, path):
+    bench, logger = begin()
+    (other := path.parent.with_name("other bridge")).mkdir()
+    append(other / "pier.csv.1", logger.header + logger.lines([1]))
+    append(path, logger.header + logger.lines([0]))
+    assert_all_judged(bench, logger, [0])
+    assert not bench.warning

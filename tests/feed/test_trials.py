@@ -62,6 +62,6 @@ def test_no_damaged_file_or_message_ends_the_feed_or_costs_a_later_record(tmp_pa
     damage(seed, tmp_path)
 
 
-@pytest.mark.parametrize("seed", [4, 13, 33, *range(200, 217)])
+@pytest.mark.parametrize("seed", [4, 13, 33, 8000363, *range(200, 216)])
 def test_each_record_of_declared_and_fast_loggers_is_judged_once_or_held(tmp_path, seed):
     Trial(seed, tmp_path, works=seed % 4 > 0, setbacks=seed % 3 > 0, declared=True).play()

@@ -8,7 +8,6 @@ That is always safe, as a repeated record counts once. Only lines that have thei
 import heapq
 import math
 import os
-import re
 import time
 from collections import defaultdict
 from contextlib import suppress
@@ -32,7 +31,17 @@ from oddspan.feed.listing import FileListing, Key, how_to_read
 from oddspan.feed.notices import Notices
 from oddspan.feed.sources import Wiring
 from oddspan.feed.spool import FILE_ROWS, FeedSpool, Layer, Piece, draw_id
-from oddspan.feed.text import Opener, Text, first_byte, lines_of, mark_of, printable, version_of
+from oddspan.feed.text import (
+    A_STAMP,
+    Opener,
+    Text,
+    first_byte,
+    first_of_a_table,
+    lines_of,
+    mark_of,
+    printable,
+    version_of,
+)
 
 POLL_S: Final = 0.1
 STEP_BYTES: Final = 1 << 22
@@ -42,8 +51,6 @@ WATCHED_S: Final = 10.0
 """After so long without a look, the feed has been away."""
 KEPT_CURSORS: Final = 64
 """Of files that are gone, but may turn up under other names."""
-_A_TIME: Final = re.compile(r"\d:\d\d|\d{8}")
-_MAY_HEAD: Final = re.compile(r"(?!.*[,;\t|] *-?\d+[.,]\d+$)\W*[^\W\d].*[,;\t|].*")
 
 
 class Cursor(Struct):
@@ -225,6 +232,7 @@ class FileSources:
             self._keep((layer, proved[0]), structs.replace(lost, done=(), has_moved=True))
             return True
         newer = [x for x in near if near[x].st_mtime_ns >= lost.modified_ns and os.path.basename(x) != name]
+        newer = [x for x in newer if x.startswith(os.path.dirname(path) + os.sep)]
         for other in proved or moved + newer * (not self._is_watched):
             self._tell_unread(other, path, bool(watch.declared))
         if key in found and not (proved or self._is_watched):
@@ -238,7 +246,8 @@ class FileSources:
         """A file that is seen for the first time may have had a forerunner. No content can prove that one."""
         home, name = os.path.split(path)
         for other in similar(path).keys() - {each for _, each in found}:
-            if os.path.dirname(other) != home and unnumbered(other) == name != os.path.basename(other):
+            is_below = os.path.dirname(other).startswith(home + os.sep)
+            if is_below and unnumbered(other) == name != os.path.basename(other):
                 self._tell_unread(other, path, False)
 
     def _tell_unread(self, other: str, path: str, is_declared: bool) -> None:
@@ -304,7 +313,7 @@ class FileSources:
                 if before and version_of(path.stat()) != version_of(stat):
                     return 0  # It was rotated just now, and the next look finds where to.
                 top = Text(file, first := first_byte(file) or 0).between(first, first + 2000)
-                is_headless = _is_headless(top)
+                is_headless = bool(A_STAMP.search(first_of_a_table(lines_of(top))))
                 before = self._successor(
                     self._predecessor(key, watch, is_headless), os.fsencode(watch.source)
                 )
@@ -323,7 +332,7 @@ class FileSources:
                 own = lines.removeprefix("\n") if parted else lines
                 pieces.append((cursor.row, own + "\n" * (lines[-1] not in "\r\n")))
                 cursor.dated = (
-                    bool(_A_TIME.search(lines_of(lines.rstrip() + " ")[-1])) if own.strip() else cursor.dated
+                    bool(A_STAMP.search(lines_of(lines.rstrip() + " ")[-1])) if own.strip() else cursor.dated
                 )
                 cursor.offset += text.size(lines)
                 cursor.row += len(taken := lines_of(pieces[-1][1]))
@@ -374,12 +383,6 @@ class FileSources:
             self._note(key, cursor)
             row = *stored, cursor.stream, cursor.row, msgpack.encode(cursor)
             self._spool.db.execute("REPLACE INTO cursors VALUES (?, ?, ?, ?, ?)", row)
-
-
-def _is_headless(top: str) -> bool:
-    """Whether a record comes before any line that may be a header. A remark has one cell."""
-    first = next((x for x in lines_of(top) if _A_TIME.search(x) or _MAY_HEAD.fullmatch(x.strip())), "")
-    return bool(_A_TIME.search(first)) and "TOA5" not in top
 
 
 def _names_of(key: Key, cursor: Cursor) -> set[Key]:

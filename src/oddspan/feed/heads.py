@@ -13,10 +13,10 @@ from typing import Final, NamedTuple
 from oddspan.errors import UserError
 from oddspan.feed.layout import ColumnLayout, Header
 from oddspan.feed.pins import Pins
-from oddspan.feed.propose import A_STAMP, ProposedForm
+from oddspan.feed.propose import ProposedForm
 from oddspan.feed.rosters import LiveRoster
 from oddspan.feed.spool import FILE_ROWS, MESSAGE, FeedSpool, Piece
-from oddspan.feed.text import lines_of
+from oddspan.feed.text import A_STAMP, first_of_a_table, lines_of
 from oddspan.site.formats.columns import role, sensor_and_unit
 from oddspan.site.formats.logger_file import logger_of
 from oddspan.site.formats.numerals import is_number
@@ -140,7 +140,7 @@ class Heads:
     def _has_head(self, before: Head | str, opening: list[str]) -> bool:
         """It has none if a record of the table before comes first, or is wider than its header."""
         if isinstance(before, str):  # That head is handed on, as a revision may make it readable.
-            first = next(filter(str.strip, opening), "")
+            first = first_of_a_table(opening)
             return bool(first) and (not A_STAMP.search(first) or self.is_header(None, first))
         width = before.layout.width
         for index, line in enumerate(opening):

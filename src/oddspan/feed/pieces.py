@@ -34,12 +34,12 @@ from oddspan.feed.meanings import Cell, HabitsOf
 from oddspan.feed.messages import documents, flattened, is_json, records_in, row_of
 from oddspan.feed.notices import Notices, gist_of
 from oddspan.feed.pins import Pins
-from oddspan.feed.propose import A_STAMP, NO_TIME
+from oddspan.feed.propose import NO_TIME
 from oddspan.feed.repeated_hour import AutumnHours, Passage
 from oddspan.feed.rosters import LiveRoster
 from oddspan.feed.sources import Wiring
 from oddspan.feed.spool import FILE_ROWS, MESSAGE, Piece
-from oddspan.feed.text import lines_of
+from oddspan.feed.text import A_STAMP, lines_of
 from oddspan.site.formats.numerals import NOT_A_NUMBER, is_number
 from oddspan.site.formats.text import as_text, shown
 from oddspan.site.formats.times import SECOND_US
@@ -308,7 +308,9 @@ class PieceReader:
                     else []
                 )
                 known = [x for x in names if self._roster.index.get(x) is not None] or names[:1]
-                form = [*layout.header.logger, *layout.headings]
+                form, own = [*layout.header.logger, *layout.headings], layout.declared
+                if own.value_column and (own.format == "json" or own.header):  # Whatever further keys it has.
+                    form = ["sensor", own.value_column, *map(str, own.stated.time_column or ())]
                 found.append(
                     self._loggers.habits(
                         piece.layer,

@@ -15,10 +15,11 @@ from msgspec import msgpack
 from oddspan.feed.layout import ColumnLayout, Header
 from oddspan.feed.meanings import Cell
 from oddspan.feed.presets import PRESETS
-from oddspan.feed.propose import A_STAMP, ProposedForm, Proposer
+from oddspan.feed.propose import ProposedForm, Proposer
 from oddspan.feed.rosters import LiveRoster
 from oddspan.feed.sources import Wiring
 from oddspan.feed.spool import MESSAGE, FeedSpool, Layer, Piece
+from oddspan.feed.text import A_STAMP
 from oddspan.site.settings import Declaration, as_toml
 
 log = logging.getLogger(__name__)

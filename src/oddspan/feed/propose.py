@@ -14,6 +14,7 @@ from oddspan.feed.meanings import UNDATED, Cell
 from oddspan.feed.messages import TOPIC
 from oddspan.feed.rosters import LiveRoster
 from oddspan.feed.spool import Layer
+from oddspan.feed.text import A_STAMP
 from oddspan.site.formats.columns import is_temperature, role, sensor_and_unit, temperature_unit
 from oddspan.site.formats.logger_file import CLOCKS, LAYOUT, field_names, logger_of
 from oddspan.site.formats.numerals import is_empty, is_number
@@ -24,7 +25,6 @@ from oddspan.site.formats.units import is_other_than_celsius
 from oddspan.site.held import HeldFile
 from oddspan.site.settings import Declaration, ReadingsSettings, how_to_set
 
-A_STAMP: Final = re.compile(r"\d:\d\d|\d{8}")
 FORM: Final = 'send {"sensor": "H1", "value": 601.2, "time": "2027-03-02T08:50:30Z"}'
 NO_TIME: Final = f"has no time, so it may have waited at the broker for any length of time; {FORM}"
 _BARE: Final = re.compile(rf"[^,]+,[^,]*,[^,]*({A_STAMP.pattern})[^,]*(,[^,]*){{0,2}}")

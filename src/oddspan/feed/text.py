@@ -8,6 +8,7 @@ import io
 import json
 import lzma
 import os
+import re
 import shutil
 import tempfile
 import zlib
@@ -20,6 +21,14 @@ PIECE_BYTES: Final = 1 << 18
 LONGEST_LINE_BYTES: Final = 1 << 26
 MARK_BYTES: Final = 1024
 UNPACKERS: Final[dict[str, Callable[[Path], Any]]] = {".gz": gzip.open, ".bz2": bz2.open, ".xz": lzma.open}
+A_STAMP: Final = re.compile(r"\d:\d\d|\d{8}")
+_MAY_HEAD: Final = re.compile(r"(?!.*[,;\t|] *-?\d+[.,]\d+$)\W*[^\W\d].*[,;\t|].*")
+
+
+def first_of_a_table(lines: list[str]) -> str:
+    """The first that has a time, or may be a header. A remark has one cell. A logger's title is cut short."""
+    first = next((x for x in lines if A_STAMP.search(x) or _MAY_HEAD.fullmatch(x.strip())), "")
+    return "TOA5" if "TOA5" in first else first
 
 
 def lines_of(text: str) -> list[str]:
