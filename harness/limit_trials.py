@@ -51,7 +51,8 @@ class LimitTrial:
         self._names = [name for each in self._loggers for name in each.sensors]
         self._channels = {name: draw.choice(CHANNELS) for name in self._names}
         self._channels |= dict(zip(self._names, CHANNELS, strict=False))
-        self._zeros = {name: draw.randrange(1000) for name in self._names}
+        self._zeros = {name: 3000 + draw.randrange(1000) for name in self._names}
+        """They keep each raw value clear of a marker such as 999, which is no reading."""
         self._loads = []
         for _ in range(draw.randint(1, 6)):
             start_s, lasts_s = draw.uniform(0, ROUNDS * ROUND_S), draw.choice([0.3, 2, 10, 45, 300])
