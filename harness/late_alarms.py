@@ -160,7 +160,13 @@ class LateAlarms:
 
         If damage swings, and the next spell's records came before that, those between are needed too.
         """
-        first = min(self.came[tick, sensor][0] for tick in ticks)
+        crowded, quiet = [], 0  # In a failed crowd, its spell may have begun and paged before it was listed.
+        for tick in reversed(range(ticks[0])):
+            quiet = 0 if said[tick] == -1 else quiet + (said[tick] == 0)
+            if quiet >= self.delays.off_rounds:
+                break
+            crowded += [tick] * int(said[tick] == -1)
+        first = min(self.came[tick, sensor][0] for tick in (*crowded, *ticks))
         whole = max(self.came[tick, each][0] for tick in range(due + 1) for each in range(SENSORS))
         later = (t for t in range(ticks[-1] + 1, TICKS) if said[t] == 1 and self.came[t, sensor][0] < first)
         between = [t for t in range(ticks[-1] + 1, next(later, 0)) if said[t] == 0]

@@ -274,7 +274,8 @@ def test_overruling_a_relapse_does_not_disprove_an_alarm_that_was_proved(cluster
 
 
 @pytest.mark.parametrize(
-    "seed", [40694, 41150, 41597, 41869, 50905, 90626, 100207, 420973, 4600314, 4600486, 4601629, 8100009]
+    "seed",
+    [40694, 41150, 41597, 41869, 50905, 90626, 100207, 420973, 4600314, 4600486, 4601629, 8100009, 8201581],
 )
 def test_brief_growth_within_a_reordered_backlog_rises_as_it_would_have_in_time(tmp_path, seed):
     assert LateAlarms(tmp_path, seed).breaches() == []
@@ -323,7 +324,8 @@ def test_growth_that_would_only_just_have_risen_in_time_rises_behind_a_late_logg
 
 
 @pytest.mark.parametrize(
-    "seed", [8100385, 200051, 200067, 200122, 200135, 200146, 200203, 200285, 200287, 200308]
+    "seed",
+    [8100385, 8201847, 8201914, 200051, 200067, 200122, 200135, 200146, 200203, 200285, 200287, 200308],
 )
 def test_damage_that_swings_between_two_values_rises_in_whatever_order_its_records_come(tmp_path, seed):
     assert LateAlarms(tmp_path, seed, swinging=True).breaches() == []
