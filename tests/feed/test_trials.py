@@ -4,6 +4,7 @@ import pytest
 
 from harness.feed_damage import damage
 from harness.feed_trials import Trial
+from harness.known import known_issue, symptom
 
 
 @pytest.mark.parametrize(
@@ -65,3 +66,9 @@ def test_no_damaged_file_or_message_ends_the_feed_or_costs_a_later_record(tmp_pa
 @pytest.mark.parametrize("seed", [4, 13, 33, 8000363, *range(200, 216)])
 def test_each_record_of_declared_and_fast_loggers_is_judged_once_or_held(tmp_path, seed):
     Trial(seed, tmp_path, works=seed % 4 > 0, setbacks=seed % 3 > 0, declared=True).play()
+
+
+@known_issue("a link's headless file is held for good; its first target seems to have gone unseen")
+def test_a_declared_link_that_moves_on_at_once_keeps_its_head(tmp_path):
+    with symptom(AssertionError, "54 records were not judged"):
+        Trial(9000493, tmp_path, works=True, setbacks=True, declared=True).play()
