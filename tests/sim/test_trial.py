@@ -130,3 +130,15 @@ def test_a_logger_that_begins_late_does_not_make_the_mesh_look_dear(tmp_path):
 def test_check_predicts_the_share_of_raw_where_links_fade(tmp_path):
     site = random_site(tmp_path, "strip", 400, rounds=150, degree=14, loss=0.07, burst_slots=500)
     assert trial_of(site).share == pytest.approx(share_of_raw(played(site).radio[60:]), rel=0.05)
+
+
+def test_clocks_that_lose_step_are_named_as_the_cause_and_shorter_rounds_cure_it(tmp_path):
+    def warnings(name, round_seconds):
+        site = random_site(tmp_path / name, "strip", 40, round_seconds=round_seconds)
+        with (site.folder / "site.toml").open("a") as file:
+            file.write("\n[radio]\ndrift_ppm = 40\n")
+        return [each for each in trial_of(load_site(site.folder)).warnings() if "covered only" in each]
+
+    (said,) = warnings("usual", 30)
+    assert said.endswith("drift by 40 ppm lose step: use clocks within 5 ppm, or rounds of at most 6 s")
+    assert not warnings("short", 6)

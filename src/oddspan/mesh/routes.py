@@ -254,3 +254,5 @@ class Flash(Struct, array_like=True):
     news: LastNews = NO_NEWS
     contacts: bytes = b""
     """Its best neighbours with their depths, packed. They stay as installed."""
+    last_round: int = 0
+    """That it knew. After a reboot, that tells it roughly on which frequency the last lane's hails are."""

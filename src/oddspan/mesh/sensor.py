@@ -184,6 +184,7 @@ class Sensor:
     def flash(self) -> bytes:
         plan = self._carrier.relay.plan if self.held.route.cluster else None
         held = replace(self.held, plan=plan, archive=self._recorder.archive(), news=self._battery.news)
+        held.last_round = max(self.link.round, held.last_round)
         return msgspec.msgpack.encode(held)
 
     def run(self, slot: int | None) -> Steps[None]:
@@ -198,7 +199,8 @@ class Sensor:
             self._carrier.relay.plan = Question(FIRST_PLAN, [self._first_plan])
         while True:
             if standing.state is SensorState.BLIND:
-                blind = beacons.scan_blindly(link, held.fallback.rank, len(held.links.neighbours))
+                known = max(link.round, held.last_round)
+                blind = beacons.scan_blindly(link, held.fallback.rank, len(held.links.neighbours), known)
                 yield from self._wake(beacon := (yield from blind))
                 if (held.route.families or held.route.role) and not beacon.spread:  # For its children.
                     yield from beacons.hail(link, HELPERS_LANE, held.fallback.rank, spread=True)

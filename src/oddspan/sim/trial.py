@@ -8,7 +8,7 @@ Where links fade, the lasting schedule depends on what the mesh measures, so the
 as its warm-up.
 """
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, replace
 from math import ceil
 from typing import Final
@@ -16,11 +16,13 @@ from typing import Final
 import numpy as np
 
 from oddspan.mesh.gateway.shifts import UPDATES_A_ROUND
+from oddspan.mesh.radio import GUARD_SLOTS, SLOTS_PER_SECOND
 from oddspan.mesh.timetable import CENSUS_ROUNDS
 from oddspan.sim.local import play
 from oddspan.site.excerpt import Excerpt
 from oddspan.site.model import Site
 from oddspan.site.reach import most_loaded, wired_gateways
+from oddspan.site.settings import DRIFT_PPM
 from oddspan.telemetry.life import LEAST_YEARS, cautious_uc, is_too_short, life_words, projected_uc, years_of
 
 MOST_SHARE: Final = 0.2
@@ -42,7 +44,7 @@ _MOST_READINGS: Final = 600_000
 _LONG_LIST: Final = 200
 """Naming so many readings can cost the relays more than all else that they carry."""
 _DEARER: Final = 1.15
-"""A list is blamed for a cost that it raises by this factor."""
+"""A list, or the clocks' drift, is blamed for a cost that it raises by this factor."""
 
 
 @dataclass(frozen=True)
@@ -65,28 +67,37 @@ class MeshTrial:
     """Readings in a verdict."""
     brief: "MeshTrial | None" = None
     """The same mesh with the shortest of lists, if a long one may be the cause of a warning."""
+    punctual: "MeshTrial | None" = None
+    """The same mesh with the usual clocks, if worse ones may be."""
 
     def warnings(self) -> Iterator[str]:
-        brief = self.brief or self
-
-        def cure(cost: float, brief_cost: float, other: str) -> str:
+        def cure(cost: Callable[[MeshTrial], float], other: str) -> str:
+            if cost(self) > _DEARER * cost(self.punctual or self):
+                return _clock_advice(self.mesh.drift_ppm)
             shorter = f"a verdict lists {self.listed:,.0f} readings: raise the thresholds, or lower k or top"
-            return shorter if cost > _DEARER * brief_cost else other
+            return shorter if cost(self) > _DEARER * cost(self.brief or self) else other
 
         if is_too_short(self.worst_uc, self.mesh):
             other = "add a gateway, or links to this one, or make the rounds longer"
             if years_of(self.rest_uc or 1e-9, self.mesh) < 2 * LEAST_YEARS:
                 other = f"sampling and sleep alone empty one in {life_words(self.rest_uc, self.mesh)}"
-            said = cure(self.worst_uc, brief.worst_uc, other)
+            said = cure(lambda trial: trial.worst_uc, other)
             yield f"the worst battery will not last {LEAST_YEARS} years; {said}"
         if self.share > MOST_SHARE:
             other = "each sensor must be heard in every round, which is most of raw in a shallow mesh"
-            said = cure(self.share, brief.share, other)
+            said = cure(lambda trial: trial.share, other)
             yield f"the radios will send over {MOST_SHARE:.0%} of raw collection's bytes; {said}"
         if self.coverage < LEAST_COVERAGE:
             other = "add a gateway, improve the links, or make the rounds longer"
-            said = cure(1 - self.coverage, 1 - brief.coverage, other)
+            said = cure(lambda trial: 1 - trial.coverage, other)
             yield f"exact verdicts covered only {self.coverage:.1%} of the sensors, with no fault; {said}"
+
+
+def _clock_advice(drift_ppm: float) -> str:
+    """Two clocks may err in opposite ways, and must stay in step though one round's time is missed."""
+    seconds = GUARD_SLOTS / SLOTS_PER_SECOND / (4 * drift_ppm * 1e-6)
+    rounds = f", or rounds of at most {int(seconds)} s" * (seconds >= 1)
+    return f"clocks that drift by {drift_ppm:g} ppm lose step: use clocks within {DRIFT_PPM:g} ppm{rounds}"
 
 
 def trials_of(site: Site) -> list[MeshTrial]:
@@ -105,17 +116,21 @@ def trials_of(site: Site) -> list[MeshTrial]:
             trial = _trial(site, row, _CONFIRMING_ROUNDS)
         if trial.listed >= _LONG_LIST and any(trial.warnings()):
             trial = replace(trial, brief=_trial(site, row, rounds, brief=True))
+        if site.drift_ppm > DRIFT_PPM and any(trial.warnings()):
+            trial = replace(trial, punctual=_trial(site, row, max(rounds, _CONFIRMING_ROUNDS), punctual=True))
         trials.append(trial)
         readings += sensors * trial.rounds
     return sorted(trials, key=lambda trial: -trial.unrelieved_uc)
 
 
-def _trial(site: Site, row: int, rounds: int, brief: bool = False) -> MeshTrial:
+def _trial(site: Site, row: int, rounds: int, brief: bool = False, punctual: bool = False) -> MeshTrial:
     first, warmup = CENSUS_ROUNDS, ceil(rounds / _SETTLING_PART)
     if site.burst_slots:
         first, warmup = 0, _START_ROUNDS + len(site.members(row)) // UPDATES_A_ROUND
         rounds += warmup
     mesh = Excerpt(site, row, first + rounds, brief)
+    if punctual:
+        mesh.drift_ppm = DRIFT_PPM
     result = play(mesh, warmup=warmup, first_round=first)
     decisions, meters = result.decisions[warmup:], result.meters
     settled_uc = meters.radio_uc[meters.loads.sensor] / meters.rounds

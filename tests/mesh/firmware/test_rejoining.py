@@ -10,6 +10,7 @@ from harness.sites import random_readings, random_site, write_site
 from oddspan.mesh.collect.cargo import Topic
 from oddspan.mesh.gateway.shifts import Shifts
 from oddspan.mesh.rollcall import RollCall
+from oddspan.site.model import FaultEvent
 
 
 @pytest.mark.parametrize("gateway_later", [0, 80])
@@ -89,3 +90,17 @@ def test_a_mesh_is_on_one_schedule_20_rounds_after_an_outage_that_cut_an_announc
     played(site, *events, rounds=death + 12 + 20)
     held = {firmware[node].held.route.schedule for node in range(130)}
     assert held == {firmware[130].shifts.ledger.current.name}
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_a_rebooted_sensor_is_back_though_it_has_lost_both_common_frequencies_and_others(tmp_path, seed):
+    rng, site = np.random.default_rng(seed), random_site(tmp_path, "strip", 24, rounds=400, seed=seed)
+    node, off, lost = (
+        int(rng.integers(24)),
+        int(rng.integers(10, 40)),
+        {4, 14, *rng.choice(16, seed).tolist()},
+    )
+    jam = FaultEvent(0, "frequency_loss", node, -1, 1.0, tuple(lost))
+    reboot = power(site, [node], off, 5, "off") + power(site, [node], off + 1, 5, "on")
+    decisions = played(site, jam, *reboot).decisions
+    assert np.mean([node in unreached(each) for each in decisions[-50:]]) < 0.1

@@ -9,8 +9,10 @@
 A wake-up runs only away from a mesh's own gateway. So a hail for a deputy's parcel names the next sensors on
 that parcel's way, and each of them sends its own in a later lane of the same round.
 
-Hails and floods use the same two frequencies on the whole site, and a blind sensor scans one at a time.
-It begins with that of the even lanes, so one train finds a sensor that has just rebooted.
+Floods and three lanes of hails use the same two frequencies on the whole site, and a blind sensor scans one
+lane's at a time. It begins with that of the even lanes, so one train finds a sensor that has just rebooted.
+The last lane's moves slowly through all the others, for a sensor that has lost both. That sensor reckons
+where it is from the last round that it knew.
 """
 
 from collections.abc import Iterable, Sequence
@@ -32,6 +34,11 @@ _SPREAD: Final = 1
 _HAIL: Final = 2
 _COMMON: Final = (4, 14)
 """Frequencies. No one band of interference takes both."""
+_OTHERS: Final = (9, 1, 12, 6, 15, 3, 10, 0, 7, 13, 2, 8, 11, 5)
+"""Each is a band away from the last."""
+_DWELL_ROUNDS: Final = 16
+"""On each of those. With more, a sensor can be off for longer and still know which it is, and waits longer
+for one that works."""
 _FIRST_ROUNDS: Final = 2
 """A blind sensor keeps to the first of them for so long."""
 _EAGER_ROUNDS: Final = 64
@@ -61,6 +68,10 @@ def _head(rank: int, flags: int) -> bytes:
     return bytes((frames.BEACON | flags,)) + rank.to_bytes(_RANK_BYTES)
 
 
+def _lane_frequency(lane: int, number: int) -> int:
+    return _OTHERS[number // _DWELL_ROUNDS % len(_OTHERS)] if lane == TRAIN_LANES - 1 else _COMMON[lane % 2]
+
+
 def _send(link: Link, slots: Iterable[int], on: int, head: bytes) -> Steps[None]:
     for slot in slots:
         yield from link.broadcast(slot, head + (link.base + slot).to_bytes(BEACON_BYTES), on)
@@ -71,7 +82,7 @@ def hail(link: Link, lane: int, rank: int, spread: bool, onward: Sequence[int] =
     length = link.timetable.train_slots
     start, head = link.timetable.trains + lane * length, _head(rank, _HAIL | _SPREAD * spread)
     head += b"".join(node.to_bytes(_NAME_BYTES) for node in onward[: TRAIN_LANES - 1 - lane])
-    return _send(link, range(start, start + length), _COMMON[lane % 2], head)
+    return _send(link, range(start, start + length), _lane_frequency(lane, link.round), head)
 
 
 def pass_on(link: Link, rank: int, onward: Sequence[int]) -> Steps[None]:
@@ -139,7 +150,7 @@ def scan_in_time(link: Link, wakers: Iterable[Neighbour]) -> Steps[Beacon | None
     timetable, length, count = link.timetable, link.timetable.train_slots, _scans_for_a_train(link)
     trains = [(_middle(link, rank), beacon_frequency(node, link.round)) for node, rank in wakers]
     for lane in range(TRAIN_LANES):
-        trains.append((timetable.trains + lane * length + length // 2, _COMMON[lane % 2]))
+        trains.append((timetable.trains + lane * length + length // 2, _lane_frequency(lane, link.round)))
     scans = sorted(
         (middle + (each - count // 2) * length, on) for middle, on in trains for each in range(count)
     )
@@ -153,13 +164,15 @@ def scan_in_time(link: Link, wakers: Iterable[Neighbour]) -> Steps[Beacon | None
     return None
 
 
-def scan_blindly(link: Link, rank: int, neighbours: int) -> Steps[Beacon]:
-    """It keeps each frequency for a round."""
+def scan_blindly(link: Link, rank: int, neighbours: int, last_round: int) -> Steps[Beacon]:
+    """It keeps each frequency for a round. The longer it has scanned, the longer it may have been off."""
     round_slots, slots = link.timetable.round_slots, 0
     while True:
         rounds = slots // round_slots
         stride = link.timetable.train_slots * (_LATE_TRAINS if rounds >= _EAGER_ROUNDS else 1)
-        heard = yield SCAN, stride - 1, 1, _COMMON[rounds >= _FIRST_ROUNDS and draw(2, link.node, rounds)]
+        lane = draw(TRAIN_LANES, link.node, rounds) * (rounds >= _FIRST_ROUNDS)
+        off_rounds = draw(1 + rounds * (rounds >= _EAGER_ROUNDS), link.node, -rounds)
+        heard = yield SCAN, stride - 1, 1, _lane_frequency(lane, last_round + off_rounds + rounds)
         if beacon := (yield from _read(link, heard, round_slots)):
             if beacon.spread:
                 yield from _flood(link, rank, neighbours, stride)
