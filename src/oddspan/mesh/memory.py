@@ -1,8 +1,9 @@
 """A sensor's 16 KiB. All that it holds for others shares one pool, so that no mix of duties can pass them.
 
-Before it keeps a frame, it makes room by giving up what will be sent again: first the parcels that it could
-not hand on, and then notes. It never gives up a reading that it has taken. If there is still no room, the
-oldest unfinished message gives way.
+Before it keeps a frame, it makes room by giving up what will be sent again: first the answers of earlier
+passes, then the parcels that it could not hand on, and then notes.
+It never gives up a reading that it has taken. If there is still no room, the oldest unfinished message
+gives way.
 """
 
 from collections.abc import Iterable
@@ -34,6 +35,8 @@ class Memory:
         excess = wanted + cargo.size - POOL_BYTES
         excess += sum(_size(task.outgoing) for task in link.tasks)
         excess += max(0, self.history_bytes - HISTORY_BYTES)
+        if excess + (members := self._carrier.relay.members).known_bytes > 0:
+            members.forget()
         if not forwarder.is_open and excess + _size(forwarder.outgoing) > 0:
             forwarder.give_up()
         return excess <= 0 or cargo.shed_notes(excess)

@@ -14,6 +14,8 @@ Summaries = tuple[bytes, ...]
 
 class Digest:
     __slots__ = ("kinds",)
+    builds_on_earlier = True
+    """Whether a call's answer is of use only beside the same sensors' earlier ones."""
 
     def __init__(self, kinds: Kinds) -> None:
         self.kinds = kinds

@@ -1,20 +1,35 @@
 """An aggregator's own readings in a round: those of its cluster's members."""
 
+from collections.abc import Iterator
+from contextlib import suppress
 from typing import Final
 
-from oddspan.mesh.collect.digest import Digest
-from oddspan.mesh.collect.reports import Question, Report, combine, label_of
+from oddspan.errors import DecodeError
+from oddspan.mesh.collect.digest import Digest, Summaries
+from oddspan.mesh.collect.reports import Label, Question, QuestionId, Report, combine, label_of
 from oddspan.mesh.collect.trunk import Call
 from oddspan.mesh.collect.values import Kinds, Values
 from oddspan.mesh.routes import Route
 
+_KNOWN_BYTES: Final = 2000
+"""Of its children's summaries, it keeps so many through the round."""
 _DESERTED_PART: Final = 4
 """With under one member in so many it has likely missed a new schedule, and lets their values go on by name.
 Another aggregator may have counted a copy of one, and the gateway could then use none of them."""
 
 
 class Members:
-    __slots__ = ("_kinds", "_outdated", "_route", "_withheld", "digest", "kept")
+    __slots__ = (
+        "_answered",
+        "_full",
+        "_kinds",
+        "_outdated",
+        "_route",
+        "_withheld",
+        "digest",
+        "kept",
+        "known",
+    )
 
     def __init__(self, kinds: Kinds) -> None:
         self._kinds, self.digest = kinds, Digest(kinds)
@@ -26,6 +41,26 @@ class Members:
         self._route = route
         self.kept: Values = {}
         self._withheld: Values = {}
+        self._answered: list[Question] = []
+        self.known: dict[tuple[Label, QuestionId], Summaries] = {}
+        """Its children's answers to those."""
+        self._full: Report | None = None
+        """Its own last report, with all its earlier answers."""
+
+    @property
+    def known_bytes(self) -> int:
+        own = self._full.answers.values() if self._full else ()
+        return sum(len(each) for summaries in (*self.known.values(), *own) for each in summaries)
+
+    def note(self, reports: list[Report]) -> None:
+        """As they come. Only those that are still on the trunk can be merged with later ones."""
+        if self._route.cluster and self.digest.builds_on_earlier:
+            for report in reports:
+                self.known |= report.answers if report.stray is None else {}
+
+    def forget(self) -> None:
+        """A branch that is lost then costs a further pass."""
+        self.known, self._full = {}, None
 
     def keep(self, held: Values) -> None:
         """Take its members' values out of these."""
@@ -57,4 +92,23 @@ class Members:
         if not route.cluster:
             return reports
         label = label_of(route.schedule, route.cluster, self.kept, self._withheld, self._kinds)
-        return combine(label, self.digest, self.kept, question, reports)
+        own, *others = combine(label, self.digest, self.kept, question, reports)
+        if not self.digest.builds_on_earlier or own.question != question.name:
+            return [own, *others]
+        parts, before = [each for each in reports if each not in others], self._full
+        self._full = full = own._replace(earlier=tuple(self._earlier(question, parts)))
+        self._answered.append(question)
+        if self.known_bytes > _KNOWN_BYTES:
+            self.forget()
+        return [full if before and before.label != own.label else own, *others]
+
+    def _earlier(self, latest: Question, parts: list[Report]) -> Iterator[tuple[QuestionId, Summaries]]:
+        for name, queries in self._answered:
+            if not {*queries} <= {*latest.queries}:
+                with suppress(KeyError, IndexError, DecodeError):
+                    theirs = [self.known[each.label, name] for each in parts]
+                    yield name, self.digest.summaries(self.kept, queries, theirs)
+
+    def in_full(self, reports: list[Report]) -> list[Report]:
+        """For a receiver that has not had its earlier answers."""
+        return [self._full if self._full and each[:2] == self._full[:2] else each for each in reports]

@@ -11,7 +11,7 @@ from oddspan.mesh.collect import trunk
 from oddspan.mesh.collect.cargo import Cargo
 from oddspan.mesh.collect.feeders import Feeders, Reach
 from oddspan.mesh.collect.members import Members
-from oddspan.mesh.collect.reports import UNASKED, Question, strayed
+from oddspan.mesh.collect.reports import UNASKED, Question, Report, strayed
 from oddspan.mesh.collect.trunk import EVEN, Call, Offers, TrunkPass
 from oddspan.mesh.collect.values import Kinds
 from oddspan.mesh.mac import detours, frames
@@ -71,6 +71,7 @@ class Relay:
         "_late",
         "_lead",
         "_link",
+        "_offered",
         "_offers",
         "_overdue",
         "_owing",
@@ -79,7 +80,7 @@ class Relay:
         "_reported",
         "_route",
         "_sending",
-        "_served",
+        "_standing",
         "_taker",
         "absent",
         "caller",
@@ -105,7 +106,7 @@ class Relay:
         self._lapses: dict[int, float] = {}
         self._reported = -1, 0
         """Its parent when a standing report was last taken, and the round after that."""
-        self._offers = Offers(self._hear)
+        self._offers = Offers(self._interrupt)
         self.open(Route(), Cargo({}, {}, []))
 
     def open(self, route: Route, cargo: Cargo) -> None:
@@ -137,6 +138,9 @@ class Relay:
         """Its parent, once that has taken its standing report. No former one may send it to sleep."""
         self._owing = False
         """It has said so itself."""
+        self._standing: _Turn | None = None
+        self._offered: list[Report] = []
+        """Those of the standing pass that its parent has not acknowledged, and is still offered."""
         self.members.open(route)
 
     @property
@@ -166,6 +170,16 @@ class Relay:
                 elif kind == frames.CARGO:
                     self._take_cargo(sender, cargoes.decode(body, sender, self._kinds.count, link.round))
         return self._call is not None
+
+    def _interrupt(self, message: Message) -> None:
+        """Notes give way to a report."""
+        sender, kind, body = message
+        if kind == frames.CALL:
+            self._hear(sender, body)
+        elif kind == frames.CARGO and (notes := self._sending) and not self._cargo.reports:
+            load = cargoes.decode(body, sender, self._kinds.count, self._link.round)
+            if load.reports:
+                notes.slots, self._sending = (), None
 
     def _hear(self, sender: int, body: bytes) -> None:
         """A call is passed on at once, whatever else the sensor is doing."""
@@ -208,6 +222,7 @@ class Relay:
         if load.reports:
             load.reports = self.feeders.note(sender, load.reports)
             self._eager &= load.eager
+            self.members.note(load.reports)
         self._cargo.add(load)
         if load.notes:  # Two loads may come in one exchange, and its parent would never have room for both.
             link.has_room(0)
@@ -255,7 +270,7 @@ class Relay:
         # The gateway awaits a lacking branch for so long anyway, and giving up splits the pass.
         patience = link.timetable.fallback_end(MOST_SWEEPS) - trunk.late_end(link, times)
         times = times.extended(max(patience * self._is_measured, detours.period(link.timetable)), role.span)
-        turn = _Turn(role.parent, role.lead, role.gap, times)
+        turn = self._standing = _Turn(role.parent, role.lead, role.gap, times)
         doubtful = self._doubtful
         self._late = turn.dues(role.children)
         overlong = link.timetable.is_overrun_by(role.span)  # Its reports then come after the fallback.
@@ -330,6 +345,11 @@ class Relay:
                     return call
                 yield from self._answer(turn, call, call.question)
                 continue
+            if self._standing and not self._last:  # Until it is called, the gateway still awaits them.
+                self._cargo.reports = [each for each in self._cargo.reports if each not in self._offered]
+                if self._cargo.reports and link.now < timetable.last_call:
+                    yield from self._send_up(self._standing)
+                    continue
             due = trunk.call_due(self._due, self._lead or lead)
             beats = trunk.call_beats(
                 link, link.node, due, link.end if self._asked or self._due > start else until
@@ -414,8 +434,9 @@ class Relay:
         urgent = bool(cargo.values or cargo.reports or self._asked or (self._late and not is_impatient))
         rides = not urgent or cargo.note_bytes <= _RIDING_BYTES or (self._overdue and not self._asked)
         load = Cargo(cargo.values, cargo.notes if rides else {}, cargo.reports)
-        # A parent that has been promised more of the standing pass listens until the downlink.
-        awaited = link.timetable.downlink if self._owing and cargo.reports and not self._asked else 0
+        if role and role.parent == turn.to and not self._was_taken:
+            load.reports = self.members.in_full(load.reports)
+        awaited = link.timetable.last_call if cargo.reports and not self._asked else 0
         self._owing = load.more = bool(self._late) or not (rides or self._asked)
         load.eager, load.call = self._eager, self._asked
         if self._call or (load.more and not role and not load):
@@ -428,7 +449,7 @@ class Relay:
 
         if role and role.parent != turn.to:
             self._offers.outgoing.append(offer(role.parent))
-            load.reports = strayed(load.reports, link.node)
+            load.reports = self._strayed(load.reports)
         if role and (others := self._callers - {turn.to, role.parent}):
             body = self._encode_strayed(load)
             for to in sorted(others):
@@ -445,22 +466,31 @@ class Relay:
             sent.slots = [each for each in slots if each < slots[0] + patience]
         if not (yield from link.send(sent, for_time=True)) and not self._call:
             yield from link.run_tasks(sent.receipt_due)
-        taken = sent.is_taken
+        taken, has_given_way = sent.is_taken, not self._sending
         self._offers.cells, self._sending = (), None
-        if not (taken or self._call or self._asked):
-            sent.slots = slots[: 2 * len(sent.slots)]
+        if not (taken or self._call or self._asked or has_given_way):
+            sent.slots = slots
             self._offers.outgoing.append(sent)
+            self._offered += cargo.reports
         if taken:
             cargo.values, cargo.notes, cargo.reports = {}, {} if rides else cargo.notes, []
         if taken and not self._asked and (not sent.takers or turn.to in sent.takers):
             self._taker = turn.to if self._route.cluster or self.is_fed else None
         self.detoured |= bool(load.reports and sent.starts) and not (load.call or sent.answered)
         self.unpack((yield from link.receive(())))
-        return taken
+        return taken or (has_given_way and (yield from self._send_up(turn)))
+
+    @property
+    def _was_taken(self) -> bool:
+        """Whether its parent has its standing report. If not, the gateway is likely to have a stray copy."""
+        return self._route.role is not None and self._taker == self._route.role.parent
+
+    def _strayed(self, reports: list[Report]) -> list[Report]:
+        return strayed(self.members.in_full(reports) if self._was_taken else reports, self._link.node)
 
     def _encode_strayed(self, load: Cargo) -> bytes:
         """For the node above its parent. The reports are strays, as both may get them."""
-        copy = Cargo(load.values, load.notes, strayed(load.reports, self._link.node))
+        copy = Cargo(load.values, load.notes, self._strayed(load.reports))
         copy.call, copy.more = load.call, load.more
         return self._encode(copy)
 

@@ -7,13 +7,16 @@ Nothing is counted twice, because:
 2. Reports merge only if they are of one schedule, answer one question, and share no cluster.
 3. A node sends one message up the trunk in a pass. A copy that leaves the trunk is never merged, so of any
    two reports of a pass either one holds the other, or they share nothing.
+
+Capped counts cannot be subtracted. So a report that has lost a branch since the last pass also answers the
+round's earlier questions again, and the gateway has a whole set of answers for the sensors that are left.
 """
 
 from typing import Final, NamedTuple
 
 from oddspan.detect.bits import Reader, Writer
 from oddspan.errors import DecodeError
-from oddspan.mesh.collect.digest import Digest
+from oddspan.mesh.collect.digest import Digest, Summaries
 from oddspan.mesh.collect.values import Kinds, Values
 from oddspan.mesh.marks import SENSOR_MASK
 from oddspan.mesh.routes import ScheduleId, SensorCluster, read_marks, write_marks
@@ -53,14 +56,23 @@ class Label(NamedTuple):
     """Those that were heard, with versions that a call has called outdated."""
 
 
+Earlier = tuple[tuple[QuestionId, Summaries], ...]
+
+
 class Report(NamedTuple):
     label: Label
     question: QuestionId
-    summaries: tuple[bytes, ...]
+    summaries: Summaries
     stray: int | None = None
     """The node at which it left the trunk."""
     height: int = 0
     """The sum of the gaps along its longest way so far. That is how long a call's answer will take."""
+    earlier: Earlier = ()
+    """The same sensors' answers to the round's earlier questions, if those came under another label."""
+
+    @property
+    def answers(self) -> dict[tuple[Label, QuestionId], Summaries]:
+        return {(self.label, name): each for name, each in (*self.earlier, (self.question, self.summaries))}
 
 
 def strayed(reports: list[Report], node: int) -> list[Report]:
@@ -147,10 +159,12 @@ def write_report(out: Writer, report: Report, sender: int, number: int) -> None:
     out.rising(label.blank, sender)
     write_marks(out, label.marks, sender)
     out.rising(label.withheld, sender)
-    _write_name(out, report.question, number)
-    out.number(len(report.summaries))
-    for summary in report.summaries:
-        out.blob(summary)
+    out.number(len(report.earlier))
+    for name, summaries in (*report.earlier, (report.question, report.summaries)):
+        _write_name(out, name, number)
+        out.number(len(summaries))
+        for summary in summaries:
+            out.blob(summary)
     out.number(report.height, 6)
     out.flag(report.stray is not None)
     if report.stray is not None:
@@ -164,7 +178,10 @@ def read_report(source: Reader, sender: int, number: int) -> Report:
     label = Label(
         schedule, clusters, missing, blank, read_marks(source, sender), frozenset(source.rising(sender))
     )
-    question = _read_name(source, number)
-    summaries = tuple(source.blob() for _ in range(source.number()))
+    *earlier, (question, summaries) = (
+        (_read_name(source, number), tuple(source.blob() for _ in range(source.number())))
+        for _ in range(1 + source.number())
+    )
     height = source.number(6)
-    return Report(label, question, summaries, sender + source.signed(9) if source.flag() else None, height)
+    stray = sender + source.signed(9) if source.flag() else None
+    return Report(label, question, summaries, stray, height, tuple(earlier))

@@ -16,23 +16,19 @@ from oddspan.errors import DecodeError
 from oddspan.mesh.collect.feeders import Reach
 from oddspan.mesh.collect.reports import Question, read_question, write_question
 from oddspan.mesh.mac import detours, frames
-from oddspan.mesh.mac.hopping import SLOW_BEAT, beats_of, draw
+from oddspan.mesh.mac.hopping import beats_of, draw
 from oddspan.mesh.mac.link import Link, Message, Outgoing
 from oddspan.mesh.recorder import SUMMONS_BYTES
 from oddspan.mesh.routes import NOTICE_BYTES, Branch, ScheduleNotice, TrunkRole
 
 EVEN: Final = 4
 """The stretch that leaves gaps as they are. A pass with longer summaries has a greater one."""
-QUICK_BEATS: Final = 24
-"""Long enough for the stations to answer."""
 _DOUBTFUL_STARTS: Final = 6
 """Of a call for a child that has long been silent."""
-_CALL_FIFTHS: Final = 4
-_REPORT_FIFTHS: Final = 2
-"""Several children may be late together. With more, three of them would jam each other for seconds."""
-_EARLY_FIFTHS: Final = 4
-_EARLY_BEATS: Final = 6
-"""Where every second frame is lost, these meet the receiver 19 times in 20."""
+_STRAY_FIFTHS: Final = (5, 5, 4, 4, 4, 4, 4, 4)
+_LATE_FIFTHS: Final = 2
+"""Off the trunk no plan gives turns, so a sender uses only so many fifths of its first beats, and of the
+others. With more, three that are late together would jam each other for seconds."""
 LATE_BEATS: Final = 20
 _LEAST_BEATS: Final = 12
 """However late a report is, it is offered for so many."""
@@ -167,14 +163,8 @@ class Call(NamedTuple):
         return call._replace(forget=forget, only=only, outdated=outdated)
 
 
-def call_beats(link: Link, node: int, due: int, until: int) -> list[int]:
-    beat, until = link.timetable.beat, min(until, link.end)
-    start, slow = max(due, link.now), due + QUICK_BEATS * beat
-    slow += 2 * detours.period(link.timetable) * bool(link.detours)
-    return [
-        *beats_of(node, beat, start, min(slow, until)),
-        *beats_of(node, SLOW_BEAT * beat, max(start, slow), until),
-    ]
+def call_beats(link: Link, node: int, due: int, until: int) -> range:
+    return beats_of(node, link.timetable.beat, max(due, link.now), min(until, link.end))
 
 
 def late_end(link: Link, times: TrunkPass) -> int:
@@ -187,23 +177,12 @@ def call_due(start: int, lead: int) -> int:
     return start + lead * 4 // 5
 
 
-def _thinned(link: Link, beats: Iterable[int], fifths: int) -> list[int]:
-    """Those that keep sending in the same slots part, as each uses only so many fifths of its later beats."""
-    shares = chain([5] * 2, [_EARLY_FIFTHS] * _EARLY_BEATS, repeat(fifths))
-    return [
-        each
-        for each, share in zip(beats, shares, strict=False)
-        if draw(5, link.node, link.base + each) < share
-    ]
-
-
 def report_beats(link: Link, to: int, role: TrunkRole | None, due: int, until: int) -> list[int]:
     start, beat = max(link.now, due), link.timetable.beat
     beats = beats_of(to, beat, start, min(link.end, max(until, start + _LEAST_BEATS * beat)))
     if not role or role.parent != to:
-        return _thinned(link, beats, _REPORT_FIFTHS)
-    if role.turns == 1:
-        return [*beats[:_EARLY_BEATS], *_thinned(link, beats[_EARLY_BEATS:], _REPORT_FIFTHS)]
+        shares = zip(beats, chain(_STRAY_FIFTHS, repeat(_LATE_FIFTHS)), strict=False)
+        return [each for each, share in shares if draw(5, link.node, link.base + each) < share]
     return [*beats[:1], *(each for each in beats[1:] if each // beat % role.turns == role.turn)]
 
 
@@ -212,8 +191,8 @@ class Offers:
 
     __slots__ = ("_hear", "cells", "outgoing")
 
-    def __init__(self, hear: Callable[[int, bytes], None] = lambda sender, body: None) -> None:
-        """`hear` is given each call that comes."""
+    def __init__(self, hear: Callable[[Message], None] = lambda message: None) -> None:
+        """`hear` is shown each message as it comes."""
         self._hear = hear
         self.cells: Sequence[int] = ()
         self.outgoing: list[Outgoing] = []
@@ -231,12 +210,16 @@ class Offers:
         self.withdraw()
         for node, gap in branches:
             own = call._replace(lead=call.lead + gap, gap=gap)
-            slots = _thinned(link, call_beats(link, node, call_due(start, own.lead), until), _CALL_FIFTHS)
+            slots = call_beats(link, node, call_due(start, own.lead), until)
             body = own.encode(link.node, link.round)
             if node in doubtful:
                 self.outgoing.append(link.prepare(node, frames.CALL, body, slots[:_DOUBTFUL_STARTS], 1))
             else:
                 self.outgoing.append(detours.Guarded(link, node, frames.CALL, body, slots))
+
+    @property
+    def unreached(self) -> set[int]:
+        return {each.to for each in self.outgoing if not each.is_taken}
 
     def note_answer(self, sender: int) -> None:
         """Its acknowledgement may have been lost."""
@@ -254,7 +237,6 @@ class Offers:
         self.cells, self.outgoing = (), []
 
     def take(self, message: Message) -> Message:
-        if message.kind == frames.CALL:
-            with suppress(DecodeError):
-                self._hear(message.sender, message.body)
+        with suppress(DecodeError):
+            self._hear(message)
         return message

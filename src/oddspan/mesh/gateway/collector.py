@@ -1,6 +1,6 @@
 """A gateway's part in collecting one round: the standing pass, the fallback, and the passes that it calls."""
 
-from collections import deque
+from collections import ChainMap, deque
 from collections.abc import Callable, Iterable, Mapping, Set
 from contextlib import suppress
 from typing import Final
@@ -101,6 +101,8 @@ class Collector:
         """These two are of any report."""
         self.calls, self.call_due = 0, self._link.timetable.fallback_end(self._sweeps)
         self._bytes = self._longest = 0
+        self._lateness = 0
+        """Of the last report of the standing pass."""
         self.direct = frozenset[int]()
         """The keys of the values that came from its own cluster."""
         self.is_asked: Callable[[], Steps[bool]] | None = None
@@ -111,6 +113,11 @@ class Collector:
     @property
     def deadline(self) -> int:
         return min(self._link.timetable.deadline, self._link.end, self.until or self._link.end)
+
+    @property
+    def fade_slots(self) -> int:
+        """What a way down the trunk may well take beyond its time."""
+        return 3 * detours.period(self._link.timetable) * self.traffic.fading
 
     @property
     def detoured(self) -> set[int]:
@@ -164,6 +171,9 @@ class Collector:
             if cargo.reports:
                 cargo.reports = self.feeders.note(sender, cargo.reports)
                 self.eager &= cargo.eager
+                if not self.calls:
+                    due = self._link.timetable.backups.stop + self._span * self.stretch // EVEN
+                    self._lateness = max(0, self._link.now - due)
             self.cargo.add(cargo, copies=True)
             if cargo.call == self._asking:
                 self.unfinished = self.unfinished | {sender} if cargo.more else self.unfinished - {sender}
@@ -200,7 +210,10 @@ class Collector:
                 self._add_up(name, [each for each in counted if each[0].question == name])
 
     def _add_up(self, name: QuestionId, counted: list[tuple[Report, Contributors]]) -> None:
-        """Leaves out each report that shares a sensor with an earlier one."""
+        """Leaves out each report that shares a sensor with an earlier one.
+
+        What the same sensors have answered to other questions goes in the same file.
+        """
         queries, whole, parts = self.questions[name], NOBODY, []
         for report, each in counted:
             if len(report.summaries) == len(queries) and whole.sensors.isdisjoint(each.sensors):
@@ -209,6 +222,13 @@ class Collector:
         with suppress(DecodeError):
             self.files.add(whole, queries, [list(each.summaries) for each in parts])
             self._filed[name] = parts
+        if self.calls and self.files.verdict_calls:
+            known = ChainMap(*(each.answers for each in self.reports))
+            for other in self.questions.keys() - {name}:
+                with suppress(KeyError, IndexError, DecodeError):
+                    if parts:
+                        theirs = [list(known[each.label, other]) for each in parts]
+                        self.files.add(whole, self.questions[other], theirs)
 
     def _pose(self, queries: list[bytes], unheard: bool) -> tuple[Question, frozenset[int]]:
         """A question that has been put before keeps its name, and goes only to those whose answers lack."""
@@ -248,13 +268,7 @@ class Collector:
         span, beat = self._height(unheard), self._link.timetable.beat
         if not span:
             return 0
-        late = (
-            self._link.now > self.call_due + (trunk.QUICK_BEATS - 4) * beat
-        )  # The trunk then listens more rarely.
-        down = max(
-            trunk.call_due(0, span),
-            span * (beat * (1 + late) + 1 + query_bytes // FRAGMENT_BYTES) // (beat + 5),
-        )
+        down = max(trunk.call_due(0, span), span * (beat + 1 + query_bytes // FRAGMENT_BYTES) // (beat + 5))
         return max(0, self.call_due - self._link.now) + down + span * self._call_stretch // EVEN + 2 * beat
 
     def passes_left(self) -> int:
@@ -277,10 +291,13 @@ class Collector:
         link, reach, queries = self._link, self._reach(unheard), self.files.on_air(queries)
         branches, span = self.feeders.branches(reach), self._height(unheard)
         top = link.now + self.pass_slots(sum(map(len, queries)), unheard)
+        last_start = self.deadline - (top - max(link.now, self.call_due)) * 9 // 10
         self.calls, self._number = self.calls + 1, self._number + 1
         self._asking = self._number
         question, only = self._pose(queries, unheard)
-        end = min(top + patience, self.deadline)
+        # What a node sends when it gives up on a branch must still have time to get here.
+        latest = max(top, self.deadline - trunk.LATE_BEATS * link.timetable.beat)
+        end = min(top + patience, latest, self.deadline)
         times = TrunkPass.between(
             min(top, end) - span * self._call_stretch // EVEN, end, span, self._call_stretch
         )
@@ -312,6 +329,11 @@ class Collector:
                 and lacking() <= self._passed(self.cargo.reports)
             )
 
+        def is_cut_short() -> bool:
+            """What is left without a branch is likely to need a call. But a fade is worth waiting out."""
+            is_all = self._awaited <= self._offers.unreached and not self.traffic.fading
+            return is_all and link.now + detours.period(link.timetable) <= last_start
+
         def wait(until: int, enough: Callable[[], bool]) -> Steps[None]:
             yield from self.listen(min(until, link.timetable.downlink), enough)
             if until > link.timetable.downlink and not enough():
@@ -319,7 +341,8 @@ class Collector:
                 yield from self.listen(until, enough)
 
         self.call_due = times.top
-        yield from wait(end, lambda: is_over() or is_got_round())
+        yield from wait(min(end, times.top), lambda: is_over() or is_got_round())
+        yield from wait(end, lambda: is_over() or is_got_round() or is_cut_short())
         self.orderly = is_over() or is_got_round()
         # They may be alive after all, and just behind.
         yield from wait(min(end, link.now + detours.period(link.timetable)), is_over)
@@ -393,7 +416,7 @@ class Collector:
         round cost a further pass, which would make that round late too.
         """
         link, self._parent.summons = self._link, summons
-        late = link.now + self.pass_slots(0) // 2 > link.end
+        late = link.now + self.pass_slots(0) // 2 + 2 * self._lateness + self.fade_slots > link.end
         self._unsent = (
             plan if plan and late and all(each.question != plan.name for each in self.standing) else None
         )
@@ -429,10 +452,15 @@ class Collector:
         )
 
     def patience(self, slots: int) -> int:
-        """For a pass of so many: the time for its retries, and for a detour to be woken and to serve."""
+        """For a pass of so many: the time for its retries, and for a detour to be woken and to serve.
+
+        Whatever has delayed the standing pass is likely to do so again, on the way down and on the way up.
+        """
         link, timetable = self._link, self._link.timetable
         asleep = max(0, escorts.late_call(timetable) - link.now)
-        return slots // 3 + (asleep + 2 * detours.period(timetable)) * bool(link.detours)
+        is_watched = self.traffic.calling or self._routes[link.node].schedule[1] < 0 or self.detoured
+        detour_slots = (asleep + 2 * detours.period(timetable)) * bool(link.detours and is_watched)
+        return slots // 5 + detour_slots + 2 * self._lateness
 
     @property
     def room_bytes(self) -> int:

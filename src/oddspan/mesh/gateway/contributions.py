@@ -22,6 +22,9 @@ class Contributors(NamedTuple):
 
 
 NOBODY: Final = Contributors(frozenset(), frozenset())
+_LEAST_PART: Final = 4
+"""With under one in so many of its sensors, a file that decides is worth less than the fullest one's doubts.
+The values that came by name need to be half."""
 
 
 class Contribution(NamedTuple):
@@ -89,7 +92,11 @@ class Contributions:
         files = [file for file in self._files if self.excluded.isdisjoint(file.contributors.sensors)]
         sizes = [len(self.heard(file)) for file in files]
         ranks = [
-            (2 * size > max(sizes), file.answered(queries), size)
+            (
+                size * (_LEAST_PART if file.contributors.sensors else 2) > max(sizes),
+                file.answered(queries),
+                size,
+            )
             for file, size in zip(files, sizes, strict=True)
         ]
         return files[ranks.index(max(ranks))]

@@ -45,6 +45,8 @@ _QUERY_SLOTS: Final = 30
 """A pass for a repair waits so long for a query that it could carry."""
 _MOST_CALLS: Final = 12
 """In a round."""
+_FADING_PASSES: Final = 4
+"""Where links fade a pass costs as much as so many, with its waits, retries and detours."""
 _KEPT_PLANS: Final = 4
 """An aggregator that has missed more standing plans is asked again in a call."""
 _GAP_PART: Final = 500
@@ -173,7 +175,11 @@ class Gateway:
             return len(expected - heard - self._kinds.sensors(collector.cargo.values))
 
         def is_under_way() -> bool:
-            return bool(collector.unfinished and lacking() > few and collector.lost_branches())
+            return bool(
+                (collector.unfinished or collector.traffic.fading)
+                and lacking() > few
+                and collector.lost_branches()
+            )
 
         def is_short() -> bool:
             collector.file()
@@ -222,7 +228,9 @@ class Gateway:
                 yield from collector.listen(due, lambda: not (collector.unfinished and is_short()))
             if is_under_way():
                 yield from self._tell_meanwhile(self._standing_queries())
-                yield from collector.listen(link.timetable.downlink, lambda: not is_under_way())
+                # A verdict without that branch is likely to need a call.
+                latest = collector.deadline - collector.pass_slots(0) * 3 // 2
+                yield from collector.listen(min(latest, link.timetable.downlink), lambda: not is_under_way())
             latest = min(link.timetable.backups.stop + _SLOWEST_SPANS * span, link.timetable.last_call)
             if latest > link.timetable.downlink and is_under_way():
                 self._open_downlink()
@@ -339,7 +347,9 @@ class Gateway:
             # A verdict without that branch is likely to need a call, whose time this one must not take.
             unheard = unheard and collector.passes_left() > files.verdict_calls
             unheard = unheard and not (first and collector.traffic.calling)
-            dropped = turn < _MOST_TURNS and not collector.orderly and collector.passes_left() >= 2 * first
+            dropped = (
+                turn < _MOST_TURNS and not collector.orderly and collector.passes_left() > files.verdict_calls
+            )
             dropped = dropped and self._is_gap(heard - files.excluded - files.heard(files.best(queries)))
             slots = collector.pass_slots(sum(map(len, queries)), unheard)
             spare = collector.deadline - link.now - slots
@@ -357,13 +367,15 @@ class Gateway:
             steady = file.contributors.sensors == collector.present and files.excluded.isdisjoint(
                 collector.present
             )
-            steady &= not (unheard or turn or (collector.traffic.fading and not collector.traffic.calling))
+            steady &= not (unheard or turn)
             wanted = [query for query in queries if not (steady and query in file.summaries)] or queries
             self._tried_unheard |= unheard
             # A silent branch is worth all the time left only where links fade. Elsewhere it has likely died.
-            patience = 0 if unheard else collector.patience(slots)
+            patience = collector.patience(slots)
             may_fade = collector.traffic.fading or link.round < CENSUS_ROUNDS
-            if not first and (may_fade or spare - patience < slots):
+            if unheard and not self._owes(queries):
+                patience = min(patience, spare - slots * files.verdict_calls)
+            elif not first and (may_fade or spare - patience < slots * 3 // 4):
                 patience = spare
             yield from collector.ask(
                 wanted,
@@ -412,7 +424,7 @@ class Gateway:
             roll=roll_of(heard),
             plan_slots=collector.pass_slots(0) // 2,
             room_bytes=collector.room_bytes,
-            pass_uc=PASS_UC,
+            pass_uc=PASS_UC * (_FADING_PASSES if collector.traffic.fading else 1),
         )
 
     def _close(self, finish: Finish | None) -> Steps[None]:

@@ -5,6 +5,10 @@ A *detour* leads from one trunk node to the next through a few *escorts*. An esc
 stuck uses them to *wake* the escorts with one small frame. It then sends a copy of its message along one
 detour after another, in an envelope that names the rest of its way, until a *receipt* comes back.
 
+Where links fade, a try that has had no answer is likely to be followed by more, so the sender backs off and
+turns to its detours soon. Elsewhere silence is more likely a storm, which takes the detours too, and in which
+it pays to fill each beat with tries.
+
 The receiver may be dead, so some detours *skip* it and end at the node beyond. Those are tried last.
 """
 
@@ -28,7 +32,10 @@ _WATCH_BEATS: Final = 6
 _AWAKE_PERIODS: Final = 2
 """For so long after an envelope, a node listens on its slow beats."""
 _DIRECT_STARTS: Final = 3
-"""A message is stuck once so many have failed."""
+"""A message is stuck once so many in a row have failed."""
+_FADE_STARTS: Final = 2
+_STORM_STARTS: Final = 7
+"""It backs off after so many where links fade, and elsewhere. At a loss of 50% all those fail once in 30."""
 _MOST_ENVELOPES: Final = 6
 """An escort holds so many beside the newest, and only one of several frames."""
 _HOP_BEATS: Final = 5
@@ -139,10 +146,29 @@ class Guarded(Outgoing):
         hop = SLOW_BEAT * beat + max(beat * (1 + self._link.bulky), len(self.payloads))
         return max((each.heard + hop * len(way.nodes) for way, each in copies if each.is_taken), default=0)
 
+    @property
+    def _keen_starts(self) -> int:
+        return _FADE_STARTS if self._link.fading else _STORM_STARTS
+
+    @property
+    def burst(self) -> int:
+        """A receiver that has heard one fragment stays for the others, even if it is not heard itself."""
+        if self.silent >= self._keen_starts and self._link.fading:
+            return 1
+        return max(
+            self.tries, min(len(self.unacknowledged), self._link.timetable.beat - 1) * bool(self.starts)
+        )
+
+    def _own_chances(self, now: int) -> list[tuple[int, Outgoing]]:
+        """Each further failure adds a beat to the longest pause, so tries grow as the root of the time."""
+        link, excess = self._link, max(0, self.silent - self._keen_starts + 1)
+        pause = draw(1 + excess, link.node, link.base + self.tried) * link.timetable.beat
+        return super().chances(max(now, self.tried + pause + 1) if excess else now)
+
     def chances(self, now: int) -> list[tuple[int, Outgoing]]:
         patience = 1 if self._link.reached.keys() & self._ways else _DIRECT_STARTS
-        if self.starts < patience or not super().chances(now):
-            return super().chances(now)
+        if (self.silent < patience and not self._wakes) or not super().chances(now):
+            return self._own_chances(now)
         # While a copy and its receipt are under way, another try could only collide with them.
         link, resumed = self._link, max(now, self.receipt_due)
         if resumed > now:
@@ -153,13 +179,13 @@ class Guarded(Outgoing):
             for chance in each.chances(now if each in self._wakes.values() else resumed)
             if chance[0] <= self.slots[-1]
         ]
-        own = super().chances(resumed)
+        own = self._own_chances(resumed if link.fading and self.silent else now)
         # Its own tries must not run into the rare slot of an escort.
-        return others + [each for each in own if not any(0 <= at - each[0] < self.tries for at, _ in others)]
+        return others + [each for each in own if not any(0 <= at - each[0] < self.burst for at, _ in others)]
 
     def _side_messages(self, start: int) -> Iterable[Outgoing]:
         """For each detour its wake, and then its copy."""
-        link = self._link
+        link, is_hopeless = self._link, self.silent >= self._keen_starts
         if self.note_receipt not in link.stuck:
             link.stuck.append(self.note_receipt)
             self._wakes = {way: self._wake(way, start) for way in self._ways}
@@ -169,9 +195,9 @@ class Guarded(Outgoing):
                 self._spent.update([way] * copy.is_taken)
                 del self._copies[way]  # A fade on that way may be over by now.
                 wake = self._wakes[way] = self._wake(way, start)
-            if wake.is_taken and way not in self._copies:
+            if wake.is_taken and way not in self._copies and (is_hopeless or way in link.reached):
                 delay = self._delay(way) + watch_step(link.timetable) * (way in self._spent)
-                self._copies[way] = self._copy(way, wake.heard + 2 * WAKE_SLOTS + delay)
+                self._copies[way] = self._copy(way, max(link.now, wake.heard + 2 * WAKE_SLOTS) + delay)
             if way.nodes[-1] not in self.takers:
                 yield self._copies.get(way, wake)
 
@@ -275,4 +301,5 @@ class Envelopes:
 
 def open_round(link: Link, route: Route) -> None:
     link.detours, link.woken, link.reached = route.detours, 0, {}
+    link.fading = route.backup.fading or route.schedule[1] < 0
     link.tasks += (Envelopes(link, route),)

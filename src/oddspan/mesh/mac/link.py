@@ -53,9 +53,11 @@ class Outgoing:
         "answered",
         "heard",
         "payloads",
+        "silent",
         "slots",
         "starts",
         "to",
+        "tried",
         "tries",
         "unacknowledged",
         "unsure",
@@ -72,6 +74,13 @@ class Outgoing:
         """Its last run got no tally."""
         self.heard = 0
         """The slot after its receiver's last word."""
+        self.tried = self.silent = 0
+        """The slot of its last start, and how many in a row have had no answer."""
+
+    @property
+    def burst(self) -> int:
+        """The tries of its next start."""
+        return self.tries if self.starts < _EAGER_STARTS or self.answered else 1
 
     @property
     def is_taken(self) -> bool:
@@ -111,6 +120,7 @@ class Link:
         "bulky",
         "census",
         "detours",
+        "fading",
         "make_room",
         "node",
         "now",
@@ -138,6 +148,8 @@ class Link:
         """They end with the round."""
         self.detours: tuple[Detour, ...] = ()
         """As in a route."""
+        self.fading = False
+        """Whether a link that fails will likely go on so: links fade, or only the survey vouches for them."""
         self.bulky = False
         """Whether reports take several beats a hop, as a baseline's do. Detours then get more time."""
         self.woken = 0
@@ -243,8 +255,8 @@ class Link:
     def start(self, message: Outgoing, slot: int, for_time: bool = False) -> Steps[None]:
         """Fragments take turns, so a message arrives even where no acknowledgement does."""
         to, left, end = message.to, message.unacknowledged, self.timetable.round_slots
-        tries = message.tries if message.starts < _EAGER_STARTS or message.answered else 1
-        message.starts, self.now, met = message.starts + 1, slot, False
+        tries, self.now, met = message.burst, slot, False
+        message.starts, message.tried = message.starts + 1, slot
         while left and tries and self.now < end:
             if met and len(left) > 1 and self.now + len(left) < end:
                 heard = yield from self._run(message)
@@ -261,6 +273,7 @@ class Link:
                 message.heard = self.now
                 if for_time:
                     yield from self.take_time()
+        message.silent = 0 if met else message.silent + 1
         if not left:
             self._serials[to] = self._serials[to][0], b""
 

@@ -58,6 +58,7 @@ class Wants(NamedTuple):
 
 class Packer(Digest):
     __slots__ = ("_block", "_chain", "_link")
+    builds_on_earlier = False
 
     def __init__(self, link: Link, kinds: Kinds) -> None:
         super().__init__(kinds)
