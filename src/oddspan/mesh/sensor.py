@@ -203,7 +203,7 @@ class Sensor:
                 blind = beacons.scan_blindly(link, held.fallback.rank, len(held.links.neighbours), known)
                 yield from self._wake(beacon := (yield from blind))
                 if (held.route.families or held.route.role) and not beacon.spread:  # For its children.
-                    yield from beacons.hail(link, HELPERS_LANE, held.fallback.rank, spread=True)
+                    yield from beacons.hail(link, HELPERS_LANE, held.fallback.rank, True, local=beacon.local)
                 start = link.base + link.timetable.round_slots
             calibration = held.calibration
             reading = yield SAMPLE, start, calibration
@@ -550,7 +550,7 @@ class Sensor:
         lanes = self._roll_call.lanes(silent, self.held.route.backup.fading)
         if lanes and not (self._child.silent_rounds or self._uncalled):
             for lane in range(lanes):
-                self._take_on(Hail(lane, period=1, rounds=1, spread=False))
+                self._take_on(Hail(lane, period=1, rounds=1, spread=False, local=not route.role))
 
     def _hail(self) -> Steps[None]:
         link, onward = self.link, self._forwarder.sleepers
@@ -562,22 +562,27 @@ class Sensor:
         ]
         for came, hail in sorted(self._hails, key=lambda entry: entry[1].lane):
             if not (link.round - came) % hail.period:
-                yield from beacons.hail(link, hail.lane, self.held.fallback.rank, hail.spread, onward)
+                yield from beacons.hail(
+                    link, hail.lane, self.held.fallback.rank, hail.spread, onward, hail.local
+                )
 
     def _wake(self, beacon: Beacon) -> Steps[None]:
         link, fallback = self.link, self.held.fallback
+        self._roll_call.wake()
+        if beacon.local and self.standing.state is SensorState.LOST:
+            return
         if self.standing.state in (SensorState.LOST, SensorState.BLIND):
             self._woken = link.round
-        self.standing.note(Outcome.BEACON)
-        self._child.silent_rounds = self._uncalled = 0
-        self._roll_call.wake()
+        if not beacon.local or self.standing.state is SensorState.BLIND:
+            self.standing.note(Outcome.BEACON)
+            self._child.silent_rounds = self._uncalled = 0
         if beacon.hail:
             self._search.note_hail(beacon.sender)
         has_failed, helper = self._sweeper.has_failed, self._helper
         is_worse = helper and has_failed(beacon.sender) and not has_failed(helper)
         if not (beacon.hail and (is_worse or self._carrier.may_have_carried(beacon.sender.node))):
             self._helper = beacon.sender if beacon.hail else None
-        if beacon.spread and fallback.wakes:
+        if beacon.spread and fallback.wakes and not beacon.local:
             self._waking, self._waking_error = link.round + WAKING_ROUNDS - 1, beacon.error
             yield from beacons.wake_up(link, fallback.rank, beacon.error)
         yield from beacons.pass_on(link, fallback.rank, beacon.onward)

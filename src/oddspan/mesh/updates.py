@@ -44,6 +44,8 @@ class Hail(NamedTuple):
     spread: bool
     knock: Neighbour | None = None
     """The sensor that they are for, with its depth, if the gateway wants to know whether it answers."""
+    local: bool = False
+    """It is a parent's own, which does not know whether a gateway is there."""
 
 
 class Update(NamedTuple):

@@ -1,5 +1,6 @@
 """One gateway's firmware: the order of its round, and its Answers to the stations."""
 
+from collections import Counter
 from collections.abc import Set
 from contextlib import suppress
 from itertools import count
@@ -33,6 +34,7 @@ from oddspan.mesh.mac.link import Link
 from oddspan.mesh.meter import decode_mean_uc
 from oddspan.mesh.notes import SeatTrouble, decode_neighbours
 from oddspan.mesh.radio import MAX_PAYLOAD, TELL, WAIT, Steps
+from oddspan.mesh.routes import ScheduleId
 from oddspan.mesh.surveys import Surveys
 from oddspan.mesh.timetable import CENSUS_ROUNDS, MOST_SWEEPS, last_census
 from oddspan.mesh.wire import FEW_GATEWAYS, Answer, Ask, Finish, roll_of
@@ -479,9 +481,15 @@ class Gateway:
         self._logkeeper.note_census(last_census(reported, shifts.ledger.census))
         ring = set(shifts.graph.neighbours(shifts.graph.root)) - collector.detoured
         shifts.estimates.note_heard(set(filter(collector.has_heard, ring)))
-        for report in collector.standing:
-            if counted := collector.aggregators.contributors(report.label):
-                shifts.note_report(report.label.schedule, collector.aggregators.of([report]), counted.sensors)
+        labels = ((each, collector.aggregators.contributors(each.label)) for each in collector.standing)
+        counted, witnesses = [(report, own.sensors) for report, own in labels if own], Counter[ScheduleId]()
+        for report, sensors in counted:
+            witnesses[report.label.schedule] += len(sensors)
+        if shifts.turn_back(witnesses):
+            self._upkeep.note_turn()
+            self._serve_routes()
+        for report, sensors in counted:
+            shifts.note_report(report.label.schedule, collector.aggregators.of([report]), sensors)
         self._read_notes()
         shifts.tolls.note_behind(self._post.behind, self.absences.since)
         shifts.cuts.close_round(self.absences.lacking)

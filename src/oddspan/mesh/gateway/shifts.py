@@ -51,6 +51,8 @@ LEAD_ROUNDS: Final = 4
 """The graft of an announced schedule is made so far ahead of its start."""
 _COUNTED_PART: Final = 4
 """A first schedule needs the census of one sensor in so many."""
+_WITNESS_PART: Final = 4
+"""The reports of one sensor in so many show on which schedule the mesh is."""
 _ORDER_ROUNDS: Final = 24
 """A census is ordered so long ahead, and more in a large mesh. The orders must first find their ways."""
 _BEARABLE_PART: Final = 3
@@ -224,6 +226,8 @@ class Shifts:
         self._planning: Generator[None, None, ScheduleDraft] | None = None
         self.undeposited = False
         """A start is announced a round after it is set. By then a deputy could learn it from the stations."""
+        self._unseen: GatewayFlash | None = None
+        """As it was before a start for which the gateway was off, until reports show what the mesh did."""
         self.not_before = 0
         """Until this round only strain ends a shift."""
         self._wary = False
@@ -295,9 +299,27 @@ class Shifts:
             ledger.census = max(ledger.census, number)
         if serving is ledger.current:
             return False
+        self._unseen = replace(ledger, owed={*ledger.owed}) if serving.start < number else None
         ledger.current, ledger.coming, self._strained_rounds = serving, None, 0
         ledger.unmended, ledger.heirs, ledger.unplanned = set(), set(), set()
         self._dropouts.forget()
+        self._load_uc = self._current_load()
+        return True
+
+    def turn_back(self, counted: Mapping[ScheduleId, int]) -> bool:
+        """`counted` are the sensors in this round's reports. Returns whether the last schedule is back.
+
+        A gateway that was off at a start may never have announced it. It then sets another. Were it to send
+        the start to the sensors one by one, each would leave a working tree for one that does not exist.
+        """
+        ledger, before = self.ledger, self._unseen
+        if not before or max(counted.values(), default=0) * _WITNESS_PART < self.graph.size:
+            return False
+        self._unseen, most = None, max(counted, key=counted.__getitem__)
+        if ledger.current is not before.coming or ledger.coming or most != before.current.name:
+            return False
+        ledger.current, ledger.coming = before.current, replace(ledger.current, start=UNDECIDED)
+        ledger.unmended, ledger.heirs, ledger.owed = before.unmended, before.heirs, before.owed
         self._load_uc = self._current_load()
         return True
 

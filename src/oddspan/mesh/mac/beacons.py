@@ -9,6 +9,9 @@
 A wake-up runs only away from a mesh's own gateway. So a hail for a deputy's parcel names the next sensors on
 that parcel's way, and each of them sends its own in a later lane of the same round.
 
+A beacon is *local* if no gateway stands behind it, as when a parent hails a silent child. That gives the
+time, and ends nobody's rest. A mesh without a gateway would else keep waking itself, and drift away.
+
 Floods and three lanes of hails use the same two frequencies on the whole site, and a blind sensor scans one
 lane's at a time. It begins with that of the even lanes, so one train finds a sensor that has just rebooted.
 The last lane's moves slowly through all the others, for a sensor that has lost both. That sensor reckons
@@ -32,6 +35,7 @@ _RANK_BYTES: Final = 2
 _NAME_BYTES: Final = 4
 _SPREAD: Final = 1
 _HAIL: Final = 2
+_LOCAL: Final = 4
 _COMMON: Final = (4, 14)
 """Frequencies. No one band of interference takes both."""
 _OTHERS: Final = (9, 1, 12, 6, 15, 3, 10, 0, 7, 13, 2, 8, 11, 5)
@@ -62,6 +66,7 @@ class Beacon(NamedTuple):
     """By how many slots the clock of the sensor that heard it may have been out."""
     onward: Sequence[int] = ()
     """The sensors that are to hail in the following lanes."""
+    local: bool = False
 
 
 def _head(rank: int, flags: int) -> bytes:
@@ -77,10 +82,15 @@ def _send(link: Link, slots: Iterable[int], on: int, head: bytes) -> Steps[None]
         yield from link.broadcast(slot, head + (link.base + slot).to_bytes(BEACON_BYTES), on)
 
 
-def hail(link: Link, lane: int, rank: int, spread: bool, onward: Sequence[int] = ()) -> Steps[None]:
+def hail(
+    link: Link, lane: int, rank: int, spread: bool, onward: Sequence[int] = (), local: bool = False
+) -> Steps[None]:
     """A sensor keeps whoever has hailed it as one more way."""
     length = link.timetable.train_slots
-    start, head = link.timetable.trains + lane * length, _head(rank, _HAIL | _SPREAD * spread)
+    start, head = (
+        link.timetable.trains + lane * length,
+        _head(rank, _HAIL | _SPREAD * spread | _LOCAL * local),
+    )
     head += b"".join(node.to_bytes(_NAME_BYTES) for node in onward[: TRAIN_LANES - 1 - lane])
     return _send(link, range(start, start + length), _lane_frequency(lane, link.round), head)
 
@@ -116,10 +126,10 @@ def start_flood(link: Link, until: int) -> Steps[None]:
         yield from _send(link, range(link.now, link.now + length), on, _head(0, _SPREAD))
 
 
-def _flood(link: Link, rank: int, neighbours: int, stride: int) -> Steps[None]:
+def _flood(link: Link, rank: int, neighbours: int, stride: int, local: bool) -> Steps[None]:
     """Whoever scans once in `stride` slots meets one of its beacons. Each is in a lap drawn at random, so
     that few collide with a neighbour's."""
-    laps, head = max(2, min(_MOST_LAPS, neighbours // 3)), _head(rank, _SPREAD)
+    laps, head = max(2, min(_MOST_LAPS, neighbours // 3)), _head(rank, _SPREAD | _LOCAL * local)
     for _ in range(min(_MOST_FLOODS, ceil(_FLOOD_CHANCES / max(1, neighbours)))):
         start = link.now
         beacons = (
@@ -175,7 +185,7 @@ def scan_blindly(link: Link, rank: int, neighbours: int, last_round: int) -> Ste
         heard = yield SCAN, stride - 1, 1, _lane_frequency(lane, last_round + off_rounds + rounds)
         if beacon := (yield from _read(link, heard, round_slots)):
             if beacon.spread:
-                yield from _flood(link, rank, neighbours, stride)
+                yield from _flood(link, rank, neighbours, stride, beacon.local)
                 link.enter(link.base + link.now - 1)
                 link.now += 1
             return beacon._replace(onward=())  # Its flood has outlasted the lanes.
@@ -186,7 +196,7 @@ def _read(link: Link, heard: Scanned | None, error: int) -> Steps[Beacon | None]
     if not heard or heard[2] != BROADCAST or len(heard[3]) < 1 + _RANK_BYTES + BEACON_BYTES:
         return None
     payload = heard[3]
-    if payload[0] & ~(_SPREAD | _HAIL) != frames.BEACON:
+    if payload[0] & ~(_SPREAD | _HAIL | _LOCAL) != frames.BEACON:
         return None
     if (slot := int.from_bytes(payload[-BEACON_BYTES:])) // link.timetable.round_slots != link.round:
         link.enter(slot)
@@ -195,4 +205,5 @@ def _read(link: Link, heard: Scanned | None, error: int) -> Steps[Beacon | None]
     sender = Neighbour(heard[1], int.from_bytes(payload[1 : 1 + _RANK_BYTES]))
     names = range(1 + _RANK_BYTES, len(payload) - BEACON_BYTES, _NAME_BYTES)
     onward = [int.from_bytes(payload[at : at + _NAME_BYTES]) for at in names]
-    return Beacon(sender, bool(payload[0] & _SPREAD), bool(payload[0] & _HAIL), error, onward)
+    spread, is_hail, local = (bool(payload[0] & flag) for flag in (_SPREAD, _HAIL, _LOCAL))
+    return Beacon(sender, spread, is_hail, error, onward, local)
