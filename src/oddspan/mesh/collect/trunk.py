@@ -217,10 +217,6 @@ class Offers:
             else:
                 self.outgoing.append(detours.Guarded(link, node, frames.CALL, body, slots))
 
-    @property
-    def unreached(self) -> set[int]:
-        return {each.to for each in self.outgoing if not each.is_taken}
-
     def note_answer(self, sender: int) -> None:
         """Its acknowledgement may have been lost."""
         for each in self.outgoing:

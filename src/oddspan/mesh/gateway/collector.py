@@ -291,7 +291,6 @@ class Collector:
         link, reach, queries = self._link, self._reach(unheard), self.files.on_air(queries)
         branches, span = self.feeders.branches(reach), self._height(unheard)
         top = link.now + self.pass_slots(sum(map(len, queries)), unheard)
-        last_start = self.deadline - (top - max(link.now, self.call_due)) * 9 // 10
         self.calls, self._number = self.calls + 1, self._number + 1
         self._asking = self._number
         question, only = self._pose(queries, unheard)
@@ -329,11 +328,6 @@ class Collector:
                 and lacking() <= self._passed(self.cargo.reports)
             )
 
-        def is_cut_short() -> bool:
-            """What is left without a branch is likely to need a call. But a fade is worth waiting out."""
-            is_all = self._awaited <= self._offers.unreached and not self.traffic.fading
-            return is_all and link.now + detours.period(link.timetable) <= last_start
-
         def wait(until: int, enough: Callable[[], bool]) -> Steps[None]:
             yield from self.listen(min(until, link.timetable.downlink), enough)
             if until > link.timetable.downlink and not enough():
@@ -341,8 +335,7 @@ class Collector:
                 yield from self.listen(until, enough)
 
         self.call_due = times.top
-        yield from wait(min(end, times.top), lambda: is_over() or is_got_round())
-        yield from wait(end, lambda: is_over() or is_got_round() or is_cut_short())
+        yield from wait(end, lambda: is_over() or is_got_round())
         self.orderly = is_over() or is_got_round()
         # They may be alive after all, and just behind.
         yield from wait(min(end, link.now + detours.period(link.timetable)), is_over)
@@ -455,12 +448,16 @@ class Collector:
         """For a pass of so many: the time for its retries, and for a detour to be woken and to serve.
 
         Whatever has delayed the standing pass is likely to do so again, on the way down and on the way up.
+        But where nothing has, and no escort watches for calls, a branch that is late is lost for this round.
         """
         link, timetable = self._link, self._link.timetable
+        is_calm = 2 * self._lateness < detours.period(timetable) and not (
+            self.detoured or self.traffic.calling
+        )
+        if is_calm and self._routes[link.node].schedule[1] >= 0:
+            return slots // 5 + 2 * self._lateness
         asleep = max(0, escorts.late_call(timetable) - link.now)
-        is_watched = self.traffic.calling or self._routes[link.node].schedule[1] < 0 or self.detoured
-        detour_slots = (asleep + 2 * detours.period(timetable)) * bool(link.detours and is_watched)
-        return slots // 5 + detour_slots + 2 * self._lateness
+        return slots // 3 + 2 * self._lateness + (asleep + 2 * detours.period(timetable)) * bool(link.detours)
 
     @property
     def room_bytes(self) -> int:

@@ -352,6 +352,7 @@ class Gateway:
             dropped = (
                 turn < _MOST_TURNS and not collector.orderly and collector.passes_left() > files.verdict_calls
             )
+            dropped &= bool(queries)
             dropped = dropped and self._is_gap(heard - files.excluded - files.heard(files.best(queries)))
             slots = collector.pass_slots(sum(map(len, queries)), unheard)
             spare = collector.deadline - link.now - slots
