@@ -62,6 +62,7 @@ class Relay:
         "_call",
         "_callers",
         "_cargo",
+        "_dropped",
         "_due",
         "_eager",
         "_feeders",
@@ -134,6 +135,8 @@ class Relay:
         """Those from which more of this pass may come, and from which slot on."""
         self._promised: set[int] = set()
         """Those of them that have said so."""
+        self._dropped: set[int] = set()
+        """The children that have not answered its last call. The next awaits them only briefly."""
         self._taker: int | None = None
         """Its parent, once that has taken its standing report. No former one may send it to sleep."""
         self._owing = False
@@ -230,6 +233,7 @@ class Relay:
             self.absent.pop(sender, None)
         if load.call != self._asked:
             return
+        self._dropped.discard(sender)
         self._passed |= {child for child in late if sender in self._beyond(child)}
         self._passed |= late.keys() & {each.stray for each in load.reports}
         if self._asked:
@@ -377,7 +381,8 @@ class Relay:
             beats = beats_of(link.node, link.timetable.beat, link.now, due)
             while not self._call and (messages := (yield from link.receive(beats))):
                 self.unpack(messages)
-        yield from self._gather(turn, self._late.keys() - (feeders.all - feeders.prompt))
+        awaited = self._late.keys() - (feeders.all - feeders.prompt)
+        self._dropped = yield from self._gather(turn, awaited, self._dropped)
         if not call.only or self._link.node in call.only:
             cargo.reports = self.members.answer(question, cargo.reports)
         yield from self._send_up(turn)

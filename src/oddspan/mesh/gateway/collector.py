@@ -82,6 +82,8 @@ class Collector:
         """The neighbours that have yet to answer in this pass."""
         self._given_up: set[int] = set()
         """The aggregators that a pass has had to get round, and has then lacked."""
+        self.dropped: set[int] = set()
+        """Those that a pass has awaited in vain. The next ends without them."""
         self._number = self._asking = 0
         """Of its last call, and of the last that put a question."""
         self.cargo, self.files = Cargo({}, {}, []), self.new_files(self._kinds)
@@ -311,7 +313,7 @@ class Collector:
         )
         self._offers.make(link, call, branches, self.call_due, times.limit(0))
         self._awaited, self._unsent = {each.node for each in branches}, None
-        wanted = (only or self._called(unheard)) - self._given_up
+        wanted = (only or self._called(unheard)) - self._given_up - self.dropped
 
         def lacking() -> Set[int]:
             return wanted - self.aggregators.of(
@@ -340,6 +342,7 @@ class Collector:
         # They may be alive after all, and just behind.
         yield from wait(min(end, link.now + detours.period(link.timetable)), is_over)
         self._given_up |= lacking() & self._passed(self.cargo.reports)
+        self.dropped = {*lacking(), *self.dropped} - self.aggregators.of(self.cargo.reports)
         self._call_stretch = self._stretch(self._call_stretch)
         self.file()
 

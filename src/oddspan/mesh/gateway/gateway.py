@@ -373,6 +373,8 @@ class Gateway:
             steady &= not (unheard or turn)
             wanted = [query for query in queries if not (steady and query in file.summaries)] or queries
             self._tried_unheard |= unheard
+            if dropped:
+                collector.dropped.clear()
             # A silent branch is worth all the time left only where links fade. Elsewhere it has likely died.
             patience = collector.patience(slots)
             may_fade = collector.traffic.fading or link.round < CENSUS_ROUNDS
