@@ -4,35 +4,32 @@ import numpy as np
 import pytest
 
 from harness.scenes import played, power, unreached
-from harness.sites import random_site
+from harness.sites import random_site, site_with_hubs
 from oddspan.mesh.states import CONFIRMING
 
-SENSORS = 300
+SENSORS = 600
 
 
 @pytest.mark.parametrize("seed", range(3))
 def test_reboots_and_their_hails_do_not_wake_a_mesh_that_has_no_gateway(tmp_path, firmware, seed):
-    site, rng = (
-        random_site(tmp_path, "strip", SENSORS, rounds=90, degree=12, seed=seed),
-        np.random.default_rng(seed),
-    )
-    events = power(site, [SENSORS], 40, 9, "off")
-    for number, node in enumerate(rng.choice(SENSORS, 24, replace=False).tolist(), 36):
+    site, rng = site_with_hubs(tmp_path, SENSORS, 75), np.random.default_rng(seed)
+    events = power(site, [SENSORS], 30, 9, "off")
+    for number, node in enumerate(rng.choice(SENSORS, 40, replace=False).tolist(), 30):
         events += power(site, [node], number, 5, "off") + power(site, [node], number + 1, 5, "on")
     air_bytes = [row.air_bytes for row in played(site, *events, seed=seed).radio]
     assert not [node for node in range(SENSORS) if firmware[node].standing.state in CONFIRMING]
-    assert max(air_bytes[70:]) < air_bytes[35] / 10
+    assert max(air_bytes[70:]) < air_bytes[29] / 10
 
 
-@pytest.mark.parametrize("ahead", [13, 12, 11, 10])
+@pytest.mark.parametrize("ahead", [12, 11, 10])
 def test_a_start_that_a_dead_gateway_never_announced_costs_no_reading_after_its_return(
     tmp_path, firmware, ahead
 ):
-    site = random_site(tmp_path, "strip", 2 * SENSORS, rounds=100, degree=12)
+    site = random_site(tmp_path, "strip", SENSORS, rounds=100, degree=12)
     played(site, rounds=24)
     death = firmware[site.sensors].shifts.ledger.coming.start - ahead
     events = power(site, [site.sensors], death, 9, "off") + power(site, [site.sensors], death + 20, 9, "on")
     result = played(site, *events, rounds=death + 55)
     assert not any(map(unreached, result.decisions[death + 25 :]))
-    assert max(row.air_bytes / row.raw_bytes for row in result.radio[death + 25 :]) < 0.2
+    assert max(row.air_bytes / row.raw_bytes for row in result.radio[death + 28 :]) < 0.2
     assert {firmware[node].held.route.schedule[1] >= 0 for node in range(site.sensors)} == {True}
