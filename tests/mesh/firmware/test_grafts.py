@@ -8,7 +8,6 @@ from unittest.mock import patch
 import numpy as np
 import pytest
 
-from harness.known import known_issue, symptom
 from harness.scenes import event, played, power, unreached
 from harness.sites import random_readings, random_site, write_site
 from oddspan.mesh.collect.relay import Relay
@@ -17,7 +16,7 @@ from oddspan.mesh.gateway import inward
 from oddspan.mesh.gateway.collector import Collector
 from oddspan.mesh.gateway.served import ServedSensors
 from oddspan.mesh.gateway.shifts import Shifts
-from oddspan.mesh.states import PARENT_ONLY, SensorState
+from oddspan.mesh.states import SensorState
 from oddspan.mesh.timetable import Timetable
 from oddspan.site.model import FaultEvent
 
@@ -232,8 +231,7 @@ def test_the_far_end_of_a_long_ward_is_served_though_it_was_cut_off_during_the_t
     assert not unreached(played(site, *death, *cut, seed=seed).decisions[-1])
 
 
-@known_issue("a group that has drifted off together stays awake, and gets the time back one by one")
-def test_a_mesh_is_whole_ten_minutes_after_a_hand_back_that_follows_a_storm(tmp_path, firmware):
+def test_a_mesh_is_whole_ten_minutes_after_a_hand_back_that_follows_a_storm(tmp_path):
     site = random_site(tmp_path, "strip", 1000, gateways=2, rounds=56, degree=14, seed=2)
     storm = [
         FaultEvent(number * site.round_slots, "frequency_loss", -1, -1, loss, tuple(range(16)))
@@ -241,9 +239,4 @@ def test_a_mesh_is_whole_ten_minutes_after_a_hand_back_that_follows_a_storm(tmp_
     ]
     outage = power(site, [1000], 3, 0, "off") + power(site, [1000], 34, 0, "on")
     lacking = [unreached(each) for each in played(site, *outage, *storm, seed=2).decisions]
-    if late := len(lacking[54]) > 1000 // 100:
-        assert len(lacking[54]) < len(lacking[44]), "they are coming back"
-        resting = [node for node in lacking[54] if firmware[node].standing.state in PARENT_ONLY]
-        assert 4 * len(resting) < len(lacking[54]), "they are awake"
-    with symptom():
-        assert not late
+    assert len(lacking[54]) <= 1000 // 100

@@ -13,7 +13,7 @@ A beacon is *local* if no gateway stands behind it, as when a parent hails a sil
 time, and ends nobody's rest. A mesh without a gateway would else keep waking itself, and drift away.
 
 Floods and three lanes of hails use the same two frequencies on the whole site, and a blind sensor scans one
-lane's at a time. It begins with that of the even lanes, so one train finds a sensor that has just rebooted.
+at a time. It begins with that of the even lanes, so one train finds a sensor that has just rebooted.
 The last lane's moves slowly through all the others, for a sensor that has lost both. That sensor reckons
 where it is from the last round that it knew.
 """
@@ -44,7 +44,10 @@ _DWELL_ROUNDS: Final = 16
 """On each of those. With more, a sensor can be off for longer and still know which it is, and waits longer
 for one that works."""
 _FIRST_ROUNDS: Final = 2
-"""A blind sensor keeps to the first of them for so long."""
+"""A blind sensor keeps to the first common frequency for so long."""
+_COMMON_ROUNDS: Final = 4
+_MOVING_PART: Final = 3
+"""After so many it also scans the moving one, in one round of so many."""
 _EAGER_ROUNDS: Final = 64
 """A blind sensor scans once in each train's length for so long, while its hails are frequent."""
 _LATE_TRAINS: Final = 4
@@ -180,9 +183,13 @@ def scan_blindly(link: Link, rank: int, neighbours: int, last_round: int) -> Ste
     while True:
         rounds = slots // round_slots
         stride = link.timetable.train_slots * (_LATE_TRAINS if rounds >= _EAGER_ROUNDS else 1)
-        lane = draw(TRAIN_LANES, link.node, rounds) * (rounds >= _FIRST_ROUNDS)
-        off_rounds = draw(1 + rounds * (rounds >= _EAGER_ROUNDS), link.node, -rounds)
-        heard = yield SCAN, stride - 1, 1, _lane_frequency(lane, last_round + off_rounds + rounds)
+        on = [_COMMON[rounds >= _FIRST_ROUNDS and not draw(3, link.node, rounds)]]
+        if rounds >= _COMMON_ROUNDS and not draw(_MOVING_PART, link.node, rounds, 0):
+            off_rounds = draw(1 + rounds * (rounds >= _EAGER_ROUNDS), link.node, -rounds)
+            on.append(_lane_frequency(TRAIN_LANES - 1, last_round + off_rounds + rounds))
+        heard = yield SCAN, stride - len(on), 1, on[0]
+        for each in on[1:]:
+            heard = heard or (yield SCAN, 0, 1, each)
         if beacon := (yield from _read(link, heard, round_slots)):
             if beacon.spread:
                 yield from _flood(link, rank, neighbours, stride, beacon.local)
