@@ -224,13 +224,12 @@ class Collector:
         with suppress(DecodeError):
             self.files.add(whole, queries, [list(each.summaries) for each in parts])
             self._filed[name] = parts
-        if self.calls and self.files.verdict_calls:
+        if parts and self.calls and self.files.verdict_calls:
             known = ChainMap(*(each.answers for each in self.reports))
-            for other in self.questions.keys() - {name}:
+            for other in sorted(self.questions.keys() - {name}):
                 with suppress(KeyError, IndexError, DecodeError):
-                    if parts:
-                        theirs = [list(known[each.label, other]) for each in parts]
-                        self.files.add(whole, self.questions[other], theirs)
+                    theirs = [list(known[each.label, other]) for each in parts]
+                    self.files.add(whole, self.questions[other], theirs)
 
     def _pose(self, queries: list[bytes], unheard: bool) -> tuple[Question, frozenset[int]]:
         """A question that has been put before keeps its name, and goes only to those whose answers lack."""

@@ -15,6 +15,7 @@ from oddspan.mesh.census import Census
 from oddspan.mesh.collect.cargo import Topic
 from oddspan.mesh.collect.fallback import Shortfall, tell_lack
 from oddspan.mesh.collect.reports import FIRST_PLAN, Question
+from oddspan.mesh.collect.trunk import LATE_BEATS
 from oddspan.mesh.collect.values import Kinds
 from oddspan.mesh.config.versions import MeshConfigs
 from oddspan.mesh.gateway import strays
@@ -339,6 +340,7 @@ class Gateway:
         No pass delays the round's `first` Answer, by which the stations judge how fast the mesh is.
         """
         link, collector, files = self.link, self.collector, self.collector.files
+        late_slots = LATE_BEATS * link.timetable.beat
         for turn in count():
             self._post.screen(collector)
             heard = files.heard_in_any() | collector.present
@@ -349,10 +351,8 @@ class Gateway:
             # A verdict without that branch is likely to need a call, whose time this one must not take.
             unheard = unheard and collector.passes_left() > files.verdict_calls
             unheard = unheard and not (first and collector.traffic.calling)
-            dropped = (
-                turn < _MOST_TURNS and not collector.orderly and collector.passes_left() > files.verdict_calls
-            )
-            dropped &= bool(queries)
+            dropped = bool(queries) and turn < _MOST_TURNS and not collector.orderly
+            dropped = dropped and collector.passes_left() > files.verdict_calls
             dropped = dropped and self._is_gap(heard - files.excluded - files.heard(files.best(queries)))
             slots = collector.pass_slots(sum(map(len, queries)), unheard)
             spare = collector.deadline - link.now - slots
@@ -379,7 +379,7 @@ class Gateway:
             patience = collector.patience(slots)
             may_fade = collector.traffic.fading or link.round < CENSUS_ROUNDS
             if unheard and not self._owes(queries):
-                patience = min(patience, spare - slots * files.verdict_calls)
+                patience = min(patience, spare - (slots + late_slots) * files.verdict_calls)
             elif not first and (may_fade or spare - patience < slots * 3 // 4):
                 patience = spare
             yield from collector.ask(
