@@ -17,12 +17,10 @@ def asked(folder, shape, sensors, channels, rounds, workload="4 modes", seed=0, 
     return random_site(folder, shape, sensors, seed=seed, degree=degree, channels=channels, readings=readings)
 
 
-@known_issue("a census leaves a deep mesh no time for a further pass")
 @pytest.mark.parametrize("rounds", [8, 31])
 def test_a_very_low_threshold_is_decided_in_a_deep_mesh(tmp_path, rounds):
     site = asked(tmp_path, "strip", 3000, [{"k": 10, "threshold": 5}], rounds, "low threshold", 201, 20)
-    with symptom():
-        assert {each.status for each in played(site, seed=201).decisions[1:]} == {"complete"}
+    assert {each.status for each in played(site, seed=201).decisions[1:]} == {"complete"}
 
 
 @pytest.mark.parametrize("rounds", [6, 34])

@@ -2,7 +2,8 @@
 neighbours'. It takes four rounds: the first, and then once in 2,880.
 
 It has the time of the downlink, where each parcel may cost a probe. So a gateway sends none meanwhile,
-unless a sensor needs a letter.
+unless a sensor needs a letter. A pass may go on through it. The trunk then counts fewer probes, but still
+sends its own, or its links would seem to have lost them.
 """
 
 import zlib
@@ -13,7 +14,7 @@ from typing import Final
 
 from oddspan.detect.bits import Reader, Writer
 from oddspan.mesh.mac.hopping import draw, frequency
-from oddspan.mesh.mac.link import Link
+from oddspan.mesh.mac.link import Broadcast, Link, Message, Outgoing
 from oddspan.mesh.radio import BROADCAST, FREQUENCIES, LISTEN_ALL, Steps
 from oddspan.mesh.timetable import CENSUS_ROUNDS
 
@@ -26,6 +27,20 @@ _EDGES: Final = (0.5, 1.5, 2.5, 4.5, 8.5, 14.5)
 _LEAST_PROBES: Final = 3
 
 
+class Probing:
+    """The task of sending its probes, until it is free to take part."""
+
+    __slots__ = ("outgoing",)
+    cells: Sequence[int] = ()
+
+    def __init__(self, link: Link) -> None:
+        own = _probes(link.node, link.round, *_stretches(link))
+        self.outgoing: list[Outgoing] = [Broadcast(cell >> 4, cell & 15, b"") for cell in own]
+
+    def take(self, message: Message) -> Message:
+        return message
+
+
 class Census:
     """One node's counts, by its list of neighbours."""
 
@@ -36,8 +51,8 @@ class Census:
         self._tried, self._heard = bytearray(len(neighbours)), bytearray(len(neighbours))
 
     def take_part(self, link: Link) -> Steps[None]:
-        timetable, tried = link.timetable, self._tried
-        first, length = timetable.census, (timetable.trains - timetable.census) // _PROBES
+        (first, length), tried = _stretches(link), self._tried
+        link.tasks = tuple(each for each in link.tasks if not isinstance(each, Probing))
         probes = [_probes(node, link.round, first, length) for node in self._neighbours]
         for probe, own in enumerate(_probes(link.node, link.round, first, length)):
             rows: dict[int, int] = {}
@@ -82,6 +97,11 @@ class Census:
             lost = FREQUENCIES * (tried - heard) / max(1, tried)
             out.number(bisect_left(_EDGES, lost) if tried >= _LEAST_PROBES else len(GRADES))
         return out.to_bytes()
+
+
+def _stretches(link: Link) -> tuple[int, int]:
+    """The start of a round's first, and the length of each."""
+    return link.timetable.census, (link.timetable.trains - link.timetable.census) // _PROBES
 
 
 @lru_cache(8192)  # Every neighbour asks.

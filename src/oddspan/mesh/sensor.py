@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from oddspan.mesh import downlink
 from oddspan.mesh.battery import Reporter
-from oddspan.mesh.census import Census
+from oddspan.mesh.census import Census, Probing
 from oddspan.mesh.collect.backups import Backups
 from oddspan.mesh.collect.cargo import Cargo, Notes, Topic
 from oddspan.mesh.collect.carrier import Carrier
@@ -385,7 +385,8 @@ class Sensor:
         calm = self.standing.state is SensorState.ATTACHED
         hopeful = self._is_on_a_long_trunk() or (calm and self._uncalled < _SILENT_GATEWAY_ROUNDS)
         stays = self._open_downlink() and hopeful
-        stays &= not link.in_census
+        if link.in_census:
+            stays, link.tasks = False, (*link.tasks, Probing(link))
         cell = link.timetable.downlink_cell(min(held.depth, held.fallback.rank))
         early = link.timetable.downlink - link.timetable.train_slots
         free = link.timetable.trains - link.timetable.train_slots if stays else cell if calm else early
@@ -475,7 +476,7 @@ class Sensor:
             report_round = last_census(link.round, link.census) + CENSUS_ROUNDS + self.held.links.turn
             if not self._census or report_round != self._report_round:
                 self._census, self._report_round = Census(self.held.links.neighbours), report_round
-            yield from link.run_tasks(link.end)
+            yield from link.run_tasks(link.timetable.census)
             yield from self._census.take_part(link)
             self._unheard = self._census.unheard() if self.held.route.schedule[1] < 0 else self._unheard
         if self._waking >= link.round:

@@ -194,6 +194,7 @@ class Relay:
             return
         if not call.question and self._taker not in (None, sender):
             return
+        link.is_asked |= call.question is not None
         plan = call.plan or (call.question if call.question and call.question.is_standing else None)
         if call.final:
             until = link.now + timetable.busy_slots // _FINAL_PATIENCE_PART

@@ -6,6 +6,7 @@ from contextlib import suppress
 from typing import Final
 
 from oddspan.errors import DecodeError
+from oddspan.mesh.census import Probing
 from oddspan.mesh.collect import cargo as cargoes
 from oddspan.mesh.collect import trunk
 from oddspan.mesh.collect.cargo import Cargo, Topic
@@ -109,12 +110,10 @@ class Collector:
         """The keys of the values that came from its own cluster."""
         self.is_asked: Callable[[], Steps[bool]] | None = None
         """While it mends: whether a query has come. That ends any wait, once the trunk can be called."""
-        self.until: int | None = None
-        """As in the last Ask."""
 
     @property
     def deadline(self) -> int:
-        return min(self._link.timetable.deadline, self._link.end, self.until or self._link.end)
+        return self._link.timetable.deadline
 
     @property
     def fade_slots(self) -> int:
@@ -138,7 +137,7 @@ class Collector:
         self.questions = {name: queries for name, queries in self.questions.items() if not name[2]}
         yield from self._parent.collect(route.families, self.cargo, notice)
         detours.open_round(link, route)
-        link.tasks += (self._offers,)
+        link.tasks += (self._offers, Probing(link)) if link.in_census else (self._offers,)
         yield from self.listen(timetable.backups.stop)
         self._awaited = {child.node for child in self.feeders.branches(Reach.SILENT)}
         self.direct = frozenset(self.cargo.values)
@@ -293,7 +292,7 @@ class Collector:
         branches, span = self.feeders.branches(reach), self._height(unheard)
         top = link.now + self.pass_slots(sum(map(len, queries)), unheard)
         self.calls, self._number = self.calls + 1, self._number + 1
-        self._asking = self._number
+        self._asking, link.is_asked = self._number, True
         question, only = self._pose(queries, unheard)
         # What a node sends when it gives up on a branch must still have time to get here.
         latest = max(top, self.deadline - trunk.LATE_BEATS * link.timetable.beat)

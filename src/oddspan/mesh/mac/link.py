@@ -92,6 +92,16 @@ class Outgoing:
         return [(self.slots[at], self)] if self.unacknowledged and at < len(self.slots) else []
 
 
+class Broadcast(Outgoing):
+    """One frame, for a task to send."""
+
+    __slots__ = ("on",)
+
+    def __init__(self, slot: int, on: int, payload: bytes) -> None:
+        super().__init__(BROADCAST, [payload], (slot,))
+        self.on = on
+
+
 def _begins_a_detoured_call(payload: bytes) -> bool:
     """The time goes down with it. A branch would otherwise take it from its own members, and drift away."""
     heads = payload[3:5] if payload[0] & frames.KIND == frames.FRAGMENT else payload[:2]
@@ -121,6 +131,7 @@ class Link:
         "census",
         "detours",
         "fading",
+        "is_asked",
         "make_room",
         "node",
         "now",
@@ -138,6 +149,8 @@ class Link:
         self.round = self.base = self.now = 0
         self.census = 0
         """The first round of the last one that the gateway has ordered."""
+        self.is_asked = False
+        """Whether a call has put a question in this round."""
         self.synced: int | None = 0
         """The round in which it last took the time. None for a gateway, which never does."""
         self._serials: dict[int, tuple[int, bytes]] = {}
@@ -168,7 +181,7 @@ class Link:
     def enter(self, slot: int) -> None:
         """Go to a slot that counts from round 0."""
         self.round, self.now = divmod(slot, self.timetable.round_slots)
-        self.base, self.tasks = slot - self.now, ()
+        self.base, self.tasks, self.is_asked = slot - self.now, (), False
         if self._serials or self._whole or self._fragments:
             self._serials, self._fragments, self._whole = {}, {}, set()
             self._inbox, self.stuck = [], []
@@ -179,8 +192,8 @@ class Link:
 
     @property
     def end(self) -> int:
-        """Of the time for collecting. A census takes the rest of its rounds."""
-        return self.timetable.census if self.in_census else self.timetable.busy_slots
+        """Of the time for collecting. A census takes the rest of its rounds, unless the verdict needs it."""
+        return self.timetable.census if self.in_census and not self.is_asked else self.timetable.busy_slots
 
     def take_time(self) -> Steps[None]:
         if self.synced is not None:
@@ -254,6 +267,9 @@ class Link:
 
     def start(self, message: Outgoing, slot: int, for_time: bool = False) -> Steps[None]:
         """Fragments take turns, so a message arrives even where no acknowledgement does."""
+        if isinstance(message, Broadcast):
+            yield from self.broadcast(slot, message.unacknowledged.pop(), message.on)
+            return
         to, left, end = message.to, message.unacknowledged, self.timetable.round_slots
         tries, self.now, met = message.burst, slot, False
         message.starts, message.tried = message.starts + 1, slot
