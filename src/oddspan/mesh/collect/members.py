@@ -57,6 +57,8 @@ class Members:
         if self._route.cluster and self.digest.builds_on_earlier:
             for report in reports:
                 self.known |= report.answers if report.stray is None else {}
+        if self.known_bytes > _KNOWN_BYTES:
+            self.forget()
 
     def forget(self) -> None:
         """A branch that is lost then costs a further pass."""
@@ -95,7 +97,7 @@ class Members:
         own, *others = combine(label, self.digest, self.kept, question, reports)
         if not self.digest.builds_on_earlier or own.question != question.name:
             return [own, *others]
-        parts, before = [each for each in reports if each not in others], self._full
+        parts, before = [each for each in reports if id(each) not in map(id, others)], self._full
         self._full = full = own._replace(earlier=tuple(self._earlier(question, parts)))
         self._answered.append(question)
         if self.known_bytes > _KNOWN_BYTES:

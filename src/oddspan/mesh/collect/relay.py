@@ -11,7 +11,7 @@ from oddspan.mesh.collect import trunk
 from oddspan.mesh.collect.cargo import Cargo
 from oddspan.mesh.collect.feeders import Feeders, Reach
 from oddspan.mesh.collect.members import Members
-from oddspan.mesh.collect.reports import UNASKED, Question, Report, strayed
+from oddspan.mesh.collect.reports import UNASKED, Question, QuestionId, Report, strayed
 from oddspan.mesh.collect.trunk import EVEN, Call, Offers, TrunkPass
 from oddspan.mesh.collect.values import Kinds
 from oddspan.mesh.mac import detours, frames
@@ -54,6 +54,10 @@ class _Turn(NamedTuple):
 
     def dues(self, branches: Iterable[Branch]) -> dict[int, int]:
         return {node: self.times.due(self.lead + gap) for node, gap in branches}
+
+
+def _key_of(report: Report) -> tuple[frozenset[int], QuestionId]:
+    return report.label.clusters, report.question
 
 
 class Relay:
@@ -142,8 +146,8 @@ class Relay:
         self._owing = False
         """It has said so itself."""
         self._standing: _Turn | None = None
-        self._offered: list[Report] = []
-        """Those of the standing pass that its parent has not acknowledged, and is still offered."""
+        self._offered: set[tuple[frozenset[int], QuestionId]] = set()
+        """The standing reports that its parent has not acknowledged, and is still offered."""
         self.members.open(route)
 
     @property
@@ -351,7 +355,8 @@ class Relay:
                 yield from self._answer(turn, call, call.question)
                 continue
             if self._standing and not self._last:  # Until it is called, the gateway still awaits them.
-                self._cargo.reports = [each for each in self._cargo.reports if each not in self._offered]
+                held = self._cargo.reports
+                self._cargo.reports = [each for each in held if _key_of(each) not in self._offered]
                 if self._cargo.reports and link.now < timetable.last_call:
                     yield from self._send_up(self._standing)
                     continue
@@ -454,13 +459,14 @@ class Relay:
             return detours.Guarded(link, to, frames.CARGO, self._encode(load), slots, past)
 
         if role and role.parent != turn.to:
-            self._offers.outgoing.append(offer(role.parent))
+            if link.has_room(load.size):
+                self._offers.add(offer(role.parent))
             load.reports = self._strayed(load.reports)
         if role and (others := self._callers - {turn.to, role.parent}):
             body = self._encode_strayed(load)
             for to in sorted(others):
                 beats = trunk.report_beats(link, to, role, due, until)
-                self._offers.outgoing.append(link.prepare(to, frames.CARGO, body, beats))
+                self._offers.add(link.prepare(to, frames.CARGO, body, beats))
         sent = self._sending = offer(turn.to)
         slots = sent.slots
         # Deaf while it retries, it would hold up its children, and they theirs.
@@ -475,9 +481,9 @@ class Relay:
         taken, has_given_way = sent.is_taken, not self._sending
         self._offers.cells, self._sending = (), None
         if not (taken or self._call or self._asked or has_given_way):
-            sent.slots = slots
-            self._offers.outgoing.append(sent)
-            self._offered += cargo.reports
+            sent.slots = slots if self._is_measured else slots[: 2 * len(sent.slots)]
+            self._offers.add(sent)
+            self._offered.update(map(_key_of, cargo.reports))
         if taken:
             cargo.values, cargo.notes, cargo.reports = {}, {} if rides else cargo.notes, []
         if taken and not self._asked and (not sent.takers or turn.to in sent.takers):

@@ -217,6 +217,13 @@ class Offers:
             else:
                 self.outgoing.append(detours.Guarded(link, node, frames.CALL, body, slots))
 
+    def add(self, message: Outgoing) -> None:
+        """In place of an earlier try at the same."""
+        others = (
+            each for each in self.outgoing if (each.to, each.payloads) != (message.to, message.payloads)
+        )
+        self.outgoing = [*others, message]
+
     def note_answer(self, sender: int) -> None:
         """Its acknowledgement may have been lost."""
         for each in self.outgoing:
