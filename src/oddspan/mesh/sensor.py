@@ -454,6 +454,7 @@ class Sensor:
             self.standing.state is SensorState.LOST
         ):  # Its whole region may rest, which says nothing of its seat.
             child.rounds = child.failures = 0
+            notes = {name: body for name, body in notes.items() if name[0] != Topic.TROUBLE}
         elif child.tells_trouble() or unsure:
             self._complained = link.round
             notes[Topic.TROUBLE, link.node] = SeatTrouble(
@@ -570,11 +571,9 @@ class Sensor:
     def _wake(self, beacon: Beacon) -> Steps[None]:
         link, fallback = self.link, self.held.fallback
         self._roll_call.wake()
-        if beacon.local and self.standing.state is SensorState.LOST:
-            return
-        if self.standing.state in (SensorState.LOST, SensorState.BLIND):
-            self._woken = link.round
         if not beacon.local or self.standing.state is SensorState.BLIND:
+            if self.standing.state in (SensorState.LOST, SensorState.BLIND):
+                self._woken = link.round
             self.standing.note(Outcome.BEACON)
             self._child.silent_rounds = self._uncalled = 0
         if beacon.hail:

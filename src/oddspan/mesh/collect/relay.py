@@ -354,7 +354,7 @@ class Relay:
                     return call
                 yield from self._answer(turn, call, call.question)
                 continue
-            if self._standing and not self._last:  # Until it is called, the gateway still awaits them.
+            if self._standing and not self._asked:  # Until it is asked, the gateway still awaits them.
                 held = self._cargo.reports
                 self._cargo.reports = [each for each in held if _key_of(each) not in self._offered]
                 if self._cargo.reports and link.now < timetable.last_call:

@@ -38,6 +38,8 @@ PASS_UC: Final = 350
 about two idle beats."""
 _PRIOR_ROUNDS: Final = 8
 """It starts as if it had seen so many without a break."""
+_HURRY_PART: Final = 5
+"""A last pass is timed to leave one part in so many of its length for retries."""
 _GLANCE_SLOTS: Final = 25
 """While it mends, it looks at the wire so often."""
 _TRAFFIC_MEMORY: Final = 0.97
@@ -295,11 +297,11 @@ class Collector:
         self._asking, link.is_asked = self._number, True
         question, only = self._pose(queries, unheard)
         # What a node sends when it gives up on a branch must still have time to get here.
-        latest = max(top, self.deadline - trunk.LATE_BEATS * link.timetable.beat)
+        latest = max(self.deadline - trunk.LATE_BEATS * link.timetable.beat, (top + self.deadline) // 2)
         end = min(top + patience, latest, self.deadline)
-        times = TrunkPass.between(
-            min(top, end) - span * self._call_stretch // EVEN, end, span, self._call_stretch
-        )
+        if is_last := end >= min(latest, self.deadline):  # Short answers can outrun their gaps.
+            top = min(top, end - (top - link.now) // _HURRY_PART)
+        times = TrunkPass.between(top - span * self._call_stretch // EVEN, end, span, self._call_stretch)
         self.questions[question.name], self._asked = queries, {question.name}
         self.cargo.reports, self._longest, self.unfinished = [], 0, set()
         unwanted = self.files.excluded - self.withheld
@@ -335,6 +337,10 @@ class Collector:
                 yield from self.listen(until, enough)
 
         self.call_due = times.top
+        yield from wait(min(end, times.end), lambda: is_over() or is_got_round())
+        # What is left without a branch is likely to need a call of its own.
+        if not (is_last or self._awaited) and 2 * len(lacking()) < len(wanted):
+            end = min(end, times.end)
         yield from wait(end, lambda: is_over() or is_got_round())
         self.orderly = is_over() or is_got_round()
         # They may be alive after all, and just behind.
@@ -448,17 +454,13 @@ class Collector:
     def patience(self, slots: int) -> int:
         """For a pass of so many: the time for its retries, and for a detour to be woken and to serve.
 
-        Whatever has delayed the standing pass is likely to do so again, on the way down and on the way up.
-        But where nothing has, and no escort watches for calls, a branch that is late is lost for this round.
+        Where no escort watches for calls, and none has served the standing pass, no detour could.
         """
         link, timetable = self._link, self._link.timetable
-        is_calm = 2 * self._lateness < detours.period(timetable) and not (
-            self.detoured or self.traffic.calling
-        )
-        if is_calm and self._routes[link.node].schedule[1] >= 0:
-            return slots // 5 + 2 * self._lateness
+        has_served = self.detoured or 2 * self._lateness > detours.period(timetable)
+        is_guarded = has_served or self.traffic.calling or self._routes[link.node].schedule[1] < 0
         asleep = max(0, escorts.late_call(timetable) - link.now)
-        return slots // 3 + 2 * self._lateness + (asleep + 2 * detours.period(timetable)) * bool(link.detours)
+        return max(slots // 4, (asleep + 2 * detours.period(timetable)) * bool(link.detours and is_guarded))
 
     @property
     def room_bytes(self) -> int:
