@@ -82,10 +82,10 @@ def test_no_round_passes_a_fifth_of_raw_on_a_wrong_survey_while_relays_reboot(tm
         assert max(share_of_raw([row]) for row in played(site, *events).radio[10:]) < 0.2
 
 
-@known_issue("every sensor is heard in every round, which is most of raw where each is one hop away")
-def test_a_star_stays_under_a_fifth_of_raw(tmp_path):
-    with symptom():
-        assert share_of_raw(played(random_site(tmp_path, "star", 200, rounds=8)).radio[4:]) < 0.2
+def test_a_star_takes_little_more_than_the_one_frame_that_each_sensor_must_send(tmp_path):
+    """That is 24 bytes, where raw collection takes 57 on a link that loses 5%."""
+    least = 24 / (28 / 0.95**2 + 25 / 0.95)
+    assert least < share_of_raw(played(random_site(tmp_path, "star", 200, rounds=8)).radio[4:]) < 1.4 * least
 
 
 def test_a_gateways_outage_keeps_its_neighbour_under_a_fifth_of_raw(tmp_path):

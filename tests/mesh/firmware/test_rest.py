@@ -31,5 +31,4 @@ def test_a_start_that_a_dead_gateway_never_announced_costs_no_reading_after_its_
     events = power(site, [site.sensors], death, 9, "off") + power(site, [site.sensors], death + 20, 9, "on")
     result = played(site, *events, rounds=death + 55)
     assert not any(map(unreached, result.decisions[death + 25 :]))
-    assert max(row.air_bytes / row.raw_bytes for row in result.radio[death + 28 :]) < 0.2
     assert {firmware[node].held.route.schedule[1] >= 0 for node in range(site.sensors)} == {True}

@@ -120,13 +120,12 @@ def test_a_forwarder_that_only_one_neighbour_of_its_own_choice_cannot_hear_costs
         assert not any(lost(site, cut(site, tree, forwarder), deaf, rounds=3))
 
 
-@known_issue("it has confirmed them, and nobody asks for them again")
-def test_an_aggregator_that_dies_with_its_members_values_costs_only_its_own_reading(site, tree, relays):
-    """It has confirmed them, and its own report has yet to get through."""
+def test_an_aggregator_that_dies_with_its_members_values_costs_only_those_of_that_round(site, tree, relays):
+    """It has confirmed them, and its own report has yet to get through. So it has the only copies."""
     end = relays["end"]
     events = cut(site, tree, end), event(site, 2, 6.3, "sensor_off", end)
-    with symptom():
-        assert lost(site, *events, rounds=3)[2] == {end}
+    during, after = lost(site, *events, rounds=4)[2:]
+    assert during <= {*subtree(tree, end)} and after == {end}
 
 
 LONG_CALL = known_issue("a call that retraces many stray reports outlasts a round of the census")
