@@ -1,7 +1,7 @@
 # Late and lost branches
 
 ## The problem
-Rounds without an exact verdict were most of the lost coverage: 15 in a day of `hot`, one in 60 where links wander and fade, and nearly half of the rounds in a storm.
+Rounds without an exact verdict were most of the lost coverage: 15 in a day of `hot`, one in 60 where links wander and fade, and a third of the rounds in a storm.
 
 Figures are from a script outside the project, which played a [reference site](../docs/measurements.md#reference-sites) in one process with the ledger's accounts, and logged every report
 and call on the trunk. Runs are single. *One arm* is half of a site, with its full depth. In a *quick* run the planner is given three censuses, and its schedule is handed out for nothing.
@@ -23,7 +23,7 @@ My guess was deaths between two passes. They are the smaller part.
 | A census took the last fifth of its rounds | A pass goes on through it, and the trunk sends its probes meanwhile |
 
 Summaries cannot be subtracted, as counts are capped. The other way to a whole set of answers was to ask all queries in every call, as was done under fades. That made
-each call three frames long and each answer five, for a loss that comes in one call of twenty. Now an aggregator keeps up to 2,000 bytes of its children's summaries through the round.
+each call three frames long and each answer five, for a loss that few calls meet. Now an aggregator keeps up to 2,000 bytes of its children's summaries through the round.
 
 ## What each gives
 Cells are coverage and `incomplete` rounds. The rules of one row were not scored apart.
@@ -35,12 +35,12 @@ Cells are coverage and `incomplete` rounds. The rules of one row were not scored
 | Those with longer patience, as a first draft | 0.844, 7 | | | |
 | All but the census and the time for a further call | 0.931, 1 | 0.9975, 0 | 0.993, 0 | 0.868, 4 and 0.911, 1 |
 
-The first draft of patience only moved the limits. A sender that had failed once still left the trunk for the fallback, with every report that came after.
+The last row's `rough` and rain were played before a further pass ended without its lost branch. The first draft of patience only moved the limits. A sender that had failed once still left the trunk for the fallback, with every report that came after.
 
 `python -m benchmarks.lost_branches` kills, cuts or jams an aggregator between two passes of a round that needs a call. On six seeds no round was exact before, and five were with the repeated answers.
 Each then waited for the lost branch again until the deadline. Once a further pass ends without it, all six are exact by slot 2,700.
 
-The census rule alone makes a very low threshold exact in a deep mesh. It also took round 0 with half of its links dead from 8 failing seeds of 16 to 3.
+The census rule makes a very low threshold exact in a deep mesh. With two smaller changes it took round 0 with half of its links dead from 8 failing seeds of 16 to 3.
 
 ## What failed
 | try | what happened |
@@ -65,7 +65,7 @@ I expected to save a fifth of it, and saved next to nothing. These are a trunk n
 The dearer pass is kept. It costs 40 µC in longer summaries, and spares three calls in four, each of which can lose the verdict.
 
 The bound is not far off. A summary of 290 bytes is three frames in and three out, which with acknowledgements, tallies and stays is about 450 µC, and the final call is 130.
-The same node paid 2,230 in the first shifts of a real run, when the planner had one census. So what is left is the choice of links, and the notes that ride along.
+The same node paid 2,260 in the first shifts of a real run, when the planner had one census. So what is left is the choice of links, and the notes that ride along.
 
 In a quick day of `steel-fades` the 20 worst paid 1,570 µC. The trunk's reports and calls were 309 of that, detours 193, the backups 463 and the fallback 241.
 Taking away all of the escorts' watches for answers saved an escort 125 µC, and the 20 worst nothing (1,577), as the planner spares them that duty. So I did not build watches that a call arms.

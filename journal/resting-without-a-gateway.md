@@ -18,12 +18,12 @@ Cells are the sensors that were lost in the 23 rounds from the first whole one a
 
 | the outage begins in round | before | after |
 |---|---|---|
-| 22 | 81, 0 | 81, 0 |
-| 30 | 2,150, 1 | 46, 0 |
+| 22 | 82, 0 | 82, 0 |
+| 30 | 2,144, 1 | 46, 0 |
 | 38 | 45, 0 | 62, 0 |
-| 46, just as the start is set | 5,370 and rising, 4 | 72, 0 |
-| 54 | 129, 2 | 0, 2 |
-| 62 | 1,240, 4 | 13, 1 |
+| 46, just as the start is set | 5,248 and rising, 4 | 72, 0 |
+| 54 | 118, 2 | 0, 2 |
+| 62 | 1,151, 4 | 13, 1 |
 
 The two rules were played together, but only the outage from round 46 meets the second. The `incomplete` rounds that remain are the first after the reboot, when the gateway has no plan.
 It spent a pass there on a question without queries, which it no longer does.

@@ -101,7 +101,7 @@ def test_long_notes_do_not_wait_for_ever_at_a_relay_that_calls_keep_busy(tmp_pat
 LATE_ORDERS = known_issue("orders lose a round at each link that fails")
 
 
-@pytest.mark.parametrize("seed", cases(range(2), LATE_ORDERS, 1))
+@pytest.mark.parametrize("seed", cases(range(2), LATE_ORDERS, 0))
 def test_a_snapshot_has_every_sensor_that_stays_covered_within_ten_minutes(tmp_path, seed):
     site = site_of(tmp_path, calm(1200, 32))
     scene = Scene(site).play({11: snapshot_of(10)}, *wrong_survey(site), seed=seed)

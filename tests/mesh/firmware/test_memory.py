@@ -196,12 +196,15 @@ def test_a_hubs_state_fits_through_a_census_and_a_schedule(tmp_path):
     assert_fits(site_with_hubs(tmp_path, 1200, 16))
 
 
-@known_issue("no rule bounds the summary that an aggregator makes of its own members")
-def test_an_aggregators_state_fits_with_64_channels_that_are_beyond_their_limits(tmp_path):
+UNBOUNDED = known_issue("no rule bounds the summary that an aggregator makes of its own members")
+
+
+@pytest.mark.parametrize("seed", cases(range(2), UNBOUNDED, 1))
+def test_an_aggregators_state_fits_with_64_channels_that_are_beyond_their_limits(tmp_path, seed):
     query = {"k": 3, "threshold": 5, "top": 20, "low_low": -5, "low": 0, "high": 100, "high_high": 200}
     readings = WORKLOADS["4 modes"](np.random.default_rng(0), 6000, 34)[2][:1]
     channels = {f"c{row}": query for row in range(64)}
-    site = random_site(tmp_path, "disc", 6000, degree=60, channels=channels, readings=readings)
+    site = random_site(tmp_path, "disc", 6000, degree=60, seed=seed, channels=channels, readings=readings)
     peak, _ = peak_bytes(site, verdicts=unchecked)
     assert peak < 2 * STATE_BYTES
     with symptom():

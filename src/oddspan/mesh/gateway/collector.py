@@ -38,8 +38,8 @@ PASS_UC: Final = 350
 about two idle beats."""
 _PRIOR_ROUNDS: Final = 8
 """It starts as if it had seen so many without a break."""
-_HURRY_PART: Final = 5
-"""A last pass is timed to leave one part in so many of its length for retries."""
+_MEETING_SLOTS: Final = 5
+"""However short the beat, a call spends so many on each hop beside its frames, with the receiver's stay."""
 _GLANCE_SLOTS: Final = 25
 """While it mends, it looks at the wire so often."""
 _TRAFFIC_MEMORY: Final = 0.97
@@ -270,7 +270,8 @@ class Collector:
         span, beat = self._height(unheard), self._link.timetable.beat
         if not span:
             return 0
-        down = max(trunk.call_due(0, span), span * (beat + 1 + query_bytes // FRAGMENT_BYTES) // (beat + 5))
+        hop = max(beat, _MEETING_SLOTS) + 1 + query_bytes // FRAGMENT_BYTES
+        down = max(trunk.call_due(0, span), span * hop // (beat + 5))
         return max(0, self.call_due - self._link.now) + down + span * self._call_stretch // EVEN + 2 * beat
 
     def passes_left(self) -> int:
@@ -296,12 +297,12 @@ class Collector:
         self.calls, self._number = self.calls + 1, self._number + 1
         self._asking, link.is_asked = self._number, True
         question, only = self._pose(queries, unheard)
-        # What a node sends when it gives up on a branch must still have time to get here.
-        latest = max(self.deadline - trunk.LATE_BEATS * link.timetable.beat, (top + self.deadline) // 2)
-        end = min(top + patience, latest, self.deadline)
-        if is_last := end >= min(latest, self.deadline):  # Short answers can outrun their gaps.
-            top = min(top, end - (top - link.now) // _HURRY_PART)
-        times = TrunkPass.between(top - span * self._call_stretch // EVEN, end, span, self._call_stretch)
+        # What a node sends when it gives up on a branch needs time to get here, if the pass can spare that.
+        late_slots = trunk.LATE_BEATS * link.timetable.beat
+        latest = min(self.deadline, max(self.deadline - late_slots, top + 2 * late_slots))
+        end = min(top + patience, latest)
+        start = min(top, end) - span * self._call_stretch // EVEN
+        times = TrunkPass.between(start, end, span, self._call_stretch)
         self.questions[question.name], self._asked = queries, {question.name}
         self.cargo.reports, self._longest, self.unfinished = [], 0, set()
         unwanted = self.files.excluded - self.withheld
@@ -339,7 +340,7 @@ class Collector:
         self.call_due = times.top
         yield from wait(min(end, times.end), lambda: is_over() or is_got_round())
         # What is left without a branch is likely to need a call of its own.
-        if not (is_last or self._awaited) and 2 * len(lacking()) < len(wanted):
+        if times.end < latest and not self._awaited and 2 * len(lacking()) < len(wanted):
             end = min(end, times.end)
         yield from wait(end, lambda: is_over() or is_got_round())
         self.orderly = is_over() or is_got_round()
