@@ -378,7 +378,7 @@ class Gateway:
             # A silent branch is worth all the time left only in fades and storms. Else it has likely died.
             patience = collector.patience(slots)
             may_fade = collector.traffic.fading or link.round < CENSUS_ROUNDS
-            may_fade |= len(sought) * _MANY_PART > len(self.absences.own)
+            may_fade |= not unheard and len(sought) * _MANY_PART > len(self.absences.own)
             if unheard and not self._owes(queries):
                 patience = min(patience, spare - (slots + late_slots) * files.verdict_calls)
             elif not first and (may_fade or spare - patience < slots * 7 // 8):
