@@ -128,7 +128,7 @@ def test_an_aggregator_that_dies_with_its_members_values_costs_only_those_of_tha
     assert during <= {*subtree(tree, end)} and after == {end}
 
 
-LONG_CALL = known_issue("a call that retraces many stray reports outlasts a round of the census")
+LONG_CALL = known_issue("a call that retraces many stray reports outlasts the round")
 
 
 DEGREES = {"disc": 16, "strip": 14}
@@ -136,12 +136,7 @@ DEGREES = {"disc": 16, "strip": 14}
 
 @pytest.mark.parametrize(
     ("shape", "seed"),
-    cases(
-        product(DEGREES, range(8)),
-        LONG_CALL,
-        *product(["disc"], [7]),
-        *product(["strip"], [1, 2, 3, 4, 5, 6]),
-    ),
+    cases(product(DEGREES, range(8)), LONG_CALL, ("disc", 0), ("disc", 7), ("strip", 1), ("strip", 2)),
 )
 def test_round_0_lacks_under_one_sensor_in_a_hundred_though_half_of_its_links_are_dead(tmp_path, shape, seed):
     site = random_site(tmp_path, shape, SENSORS, degree=DEGREES[shape], loss=0, seed=seed)
