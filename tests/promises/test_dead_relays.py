@@ -5,7 +5,6 @@ from itertools import pairwise
 import numpy as np
 import pytest
 
-from harness.known import known_issue, symptom
 from harness.scenes import event, played, routes_of, subtree, unreached
 from harness.sites import random_readings, random_site, write_site
 from oddspan.detect.plan import Drafter
@@ -74,10 +73,7 @@ def test_a_round_of_even_readings_is_exact_though_the_spines_end_dies_after_its_
     assert among_many_doubts(tmp_path, second)[-1].status in EXACT
 
 
-NO_THIRD_PASS = known_issue("an aggregator that dies between two passes leaves no time for a third")
-
-
-@pytest.mark.parametrize("second", [4.5, 5.5, pytest.param(6.5, marks=NO_THIRD_PASS)])
+@pytest.mark.parametrize("second", [4.5, 5.5, 6.5])
 def test_a_round_of_many_doubts_is_exact_though_the_spines_end_dies_after_its_report(
     tmp_path, second, monkeypatch
 ):
@@ -86,8 +82,7 @@ def test_a_round_of_many_doubts_is_exact_though_the_spines_end_dies_after_its_re
     monkeypatch.setattr(Drafter, "two_pass", lambda self: [])
     *_, before, during = among_many_doubts(tmp_path, second)
     assert len(before.explanation.passes) >= 2
-    with symptom():
-        assert during.status in EXACT
+    assert during.status in EXACT
 
 
 @pytest.mark.parametrize("seconds", [(1, 2, 5, 11), (1, 4, 7, 11)])
