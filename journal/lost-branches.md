@@ -39,6 +39,7 @@ The last row's `rough` and rain were played before a further pass ended without 
 
 `python -m benchmarks.lost_branches` kills, cuts or jams an aggregator between two passes of a round that needs a call. On six seeds no round was exact before, and five were with the repeated answers.
 Each then waited for the lost branch again until the deadline. Once a further pass ends without it, all six are exact by slot 2,700.
+On 24 fresh seeds one round was exact before, and all are now. None lacks a sensor outside the lost branch.
 
 The census rule makes a very low threshold exact in a deep mesh. With two smaller changes it took round 0 with half of its links dead from 8 failing seeds of 16 to 3.
 
@@ -72,6 +73,8 @@ Taking away all of the escorts' watches for answers saved an escort 125 µC, and
 Nor did I build a second, disjoint trunk. It would double the 309 to spare some of the 193.
 
 ## What is left
+- An installer's schedule on a wrong survey has got worse. While a neighbouring gateway is off, a late call loses a branch on 4 seeds of 40, where it did on none. Under fades 24 seeds cover 0.991, where they covered 0.994.
+  Backing off there is the first suspect, as many of its links are poor and not dead.
 - The zone hides the far side whenever it covers the trunk and its escorts together. A few long links cross it, and nothing searches for them within a round. That is 6% of the readings while it lasts.
 - On `hot` the plan is a survey, so any change of coverage raises new doubts. A further call fits only if the first left by about slot 1,500.
 - The first call waits for the fallback, until slot 1,591 under fades. That leaves time for one pass and two or three fades.
