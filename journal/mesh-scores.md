@@ -166,3 +166,21 @@ On one seed each of `field`, `steady`, `drift`, `faults` and `fades`, every use 
 - **`outage`** aimed at 6 years. Its 360 rounds give 4.8 to 5.1.
 - **24,000 sensors on one gateway** aimed at 9 years. One rotation gives 4.9, which `run` projects to 9.0 over a day. A change
   of shift leaves up to 1,300 sensors unreached for a round.
+
+## With the patch for the cells
+
+These are short runs: 840 rounds of `traffic`, and 600 of the others. Each verdict was checked, and none was wrong. A cell is coverage, share of raw, the worst-off sensor's years and the rounds that were not exact.
+The second column has both the trunk of 0d49d845 and [the cells' patch](mesh-cells.md), which is not in the product. Short runs understate life.
+
+| site, seed | 1ce651b1 | with both |
+|---|---|---|
+| `traffic`, 4101 | 0.99998, 14.7%, 4.3, 0 | 0.99958, 12.0%, 4.1, 0 |
+| `traffic`, 4102 | 0.99877, 17.0%, 4.5, 1 | 0.99963, 14.0%, 4.1, 0 |
+| `traffic`, 4103 | 0.99995, 16.0%, 4.4, 0 | 0.99993, 12.9%, 4.6, 0 |
+| `shallow`, 4101 | 0.99984, 28.7%, 3.8, 0 | 0.99973, 24.2%, 4.3, 0 |
+| `steel-fades`, 4101 | 0.9957, 20.5%, 2.3, 2 | 0.9996, 16.1%, 2.5, 0 |
+| `rough`, 4101 | 0.9960, 23.5%, 1.6, 1 | 0.9985, 19.0%, 2.0, 0 |
+| `storms`, 4101 | 0.918, 33.2%, 1.8, 65 | 0.981, 18.9%, 3.2, 52 |
+| `storms-2`, 4101 | 0.981, 19.9%, 2.4, 4 | 0.988, 18.5%, 3.0, 0 |
+
+On `storms` the only gateway is off for 50 rounds.

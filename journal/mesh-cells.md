@@ -1,0 +1,103 @@
+# Retrying later, confirming by the echo, and adopting orphans
+
+**This is not in the product yet.** It is [a patch](patches/cells-retry-later-and-adopt.patch) on the mesh of 0d49d845, with its tests and its part of the manual.
+[The tests](#why-it-is-still-a-patch) say why.
+
+Figures are from single runs. *Quick* runs come from a script outside the project, which uses the ledger's accounts and hands out a measured schedule for nothing.
+A *quick day* has eight such schedules in 127 rounds. `traffic` and `fades` here are one arm, about 3,200 sensors, of `steel` with lorries and of `steel` with fades of 3 s.
+About 50 µC of the 20 worst is noise. [The scores](mesh-scores.md) have whole runs.
+
+## The problem
+The ledger at 1ce651b1, on quick days:
+
+| | `shallow` | `traffic` | `fades` |
+|---|---|---|---|
+| All bytes, of raw | 26.0% | 15.4% | 18.6% |
+| Own frames, confirmations, backups | 14.4, 6.2, 1.2 | 9.0, 3.8, 0.4 | 9.9, 3.3, 2.7 |
+| The 20 worst, µC | 920 | 795 | 1,319 |
+| Of that, backups idle and used | 135, 40 | 75, 14 | 274, 127 |
+
+Every retry came within a second, so a fade took all six. Its readings then went by the backups, where a hop costs its receiver about 105 µC, against 27 in a cell.
+Each family was confirmed twice, whether it needed that or not. A dead parent's children used the backups until the shift ended.
+
+On `shallow`, first tries alone are 11.7% of raw, and the trunk and the downlink about 4. So a fifth of raw leaves about four points for all retries, confirmations and beacons.
+
+## The design
+| rule | why it is cheap |
+|---|---|
+| The cells are played again 2.5 s later | A parent knows whom it lacks, and its frame tells its own parent. So nobody listens in vain |
+| A parent's own frame confirms a small family | A child that misses it asks in the second sweep. That costs the parent one idle listen, in place of two broadcasts |
+| A first try keeps its frequency until it fails | Both ends see the failure, so the rule needs no bytes and no flash. It also parts families that collide |
+| An orphan proposes slots to whoever takes its cargo | The only answer is the next round's confirmation, so no handshake can be left half done |
+
+Proxies are gone, and so are the gateway's mends of dead backups. The second sweep takes its time from the backups, so the trunk begins when it did.
+
+Each row leaves one rule out, by the patch's `benchmarks/alternatives/cell_rules.py`, in 41 rounds of one quick shift. Cells are the share of raw, and the 20 worst's µC in that shift.
+
+| | `shallow` | `fades` |
+|---|---|---|
+| 1ce651b1, in 53 rounds | 23.4%, 1,687 | |
+| **All rules** | 18.5%, 1,653 | 13.4%, 2,026 |
+| No echo | 19.6%, 1,631 | 14.4%, 2,035 |
+| No adoption | 18.7%, 1,689 | 13.6%, 2,062 |
+| First tries hop | 25.1%, 1,680 | 16.6%, 2,034 |
+| One sweep | 25.9%, 1,903 | 21.2%, 2,531 |
+
+The last two rows overstate their rules. An echo that hops must be announced in every round, and with one sweep a child has no echo and cannot ask later.
+By own frames alone, keeping a frequency saves 1.6 points on `shallow`, and 0.6 on `fades`.
+
+On quick days `traffic` went from 15.4% of raw to 12.9%, and its 20 worst from 795 µC to 783. `fades` went from 18.6% to 14.4%, and from 1,319 µC to 1,255.
+Those runs include the trunk's changes of the same time.
+
+## Options that I did not build
+| option | why not |
+|---|---|
+| No backups at all, but three sweeps and the fallback | Two fades in a row would leave about 36 loads a round to the fallback on `fades`, and 150 with fades of 5 s. A wrong survey's first round would leave 600 |
+| Sweeps of one try each, with no retry in place | Each late value then costs every ancestor a frame: about 100 µC at an aggregator on a calm day |
+| A child that hears nothing trusts its parent | 0.8 seats a round die among 6,000, which would cost three readings in 10,000 |
+| A list of bad frequencies for each link | It needs agreement through loss and reboots, and a memory that suits both notches and moving Wi-Fi |
+
+## What failed, and my wrong guesses
+- **A false confirmation gave wrong verdicts.** A child that came back after three rounds and said *more* was left out of the second sweep, and its bit was clear. Its next changes were then read against other values.
+  A parent now keeps a reference only if the child's own frames show it to be whole, and a test holds every value that a parent reads against the site's.
+- **Two orphans proposed the same slots,** on different frequencies, and one broadcast confirmed both. The loser was lost in silence for 20 rounds. An adopted child's confirmation now bears its address.
+- **Doubts come together.** I took them for independent, but 14 of 23 failed questions had collided. When a parent's new frequency went unannounced, all its children asked at once in every round, and `shallow` took 40% of raw.
+  So a copy in the backups makes a parent announce its echo again, and families with doubts get a broadcast. That and a limit of six children for the echo took `shallow` from 20.0% to 18.8%, of which 0.7 is a price on lossy links in the planner.
+- **A child that retried unasked whenever it had lately lost frames** sent four frames a round, since silence is the usual answer. It now needs four losses in a row, or its parent's word.
+- **Adoption only before the foster parent's seat** cannot close a circle, but seated few orphans that have children: hand-overs stayed above 100 a round after 11 hubs had died. In the pause between the sweeps, 31 of 31 orphans of a strip were seated by the sixth round.
+- **Proxies were also a third way aside.** Without them, 30% of links cut at once cost 276 readings in 16 runs, against 117. A third helper gives 159, and 117 if the backups give up a quarter of their time and not two fifths. They give up three tenths.
+- **Three tries a sweep** covered 0.946 of a storm that loses half of the frames, four 0.977 and six 0.994. Six that are used only in a storm give 0.968 to 0.989, by how soon a storm is believed. 1ce651b1 has 0.96.
+- **A second retry under fades** cost 1.3 points of raw, and saved nothing.
+- **A later second sweep** is better: 2.9 s in place of 2.15 s left 35 seats a round to the backups, against 62. But it shortens the first sweep or the backups.
+- **Two open sweeps of the backups** in place of three save each listener 22 µC a cell. They doubled the fallback's charge on the 20 worst under fades, and are not used.
+
+When 12 parents of a strip of 500 die one after another, eight runs lose 57 readings of other sensors, against 241 before.
+
+## What is left
+- **A calm day's life is as it was.** The echo saves a small parent two broadcasts, but it listens for a question and for its own echo. The worst off are aggregators, which have no echo. Their largest idle term is the fallback: 130 µC, and 175 under fades.
+- **A parent hails every silent child,** also one whose link has died and that is adopted elsewhere. That is about 0.6 points of `shallow`. Proxies used to hide two thirds of those.
+- **An orphan below an orphan is late twice.** Its values then need the backups. After 11 hubs above a third of a mesh had died, about 44 of 50 orphans were seated in a round, and 120 hand-overs remained.
+- **Only first tries choose their frequencies.** Confirmations, backups and the trunk still hop over all 16.
+- **In rounds too short for a second sweep** the cells are worse than before, as a family is confirmed only once unasked. Such rounds need the second confirmation back.
+- **`shallow` takes 24.2% of raw in a real run of 600 rounds,** against 28.7%, though a quick shift takes 18.5%. The real run has rain, a census and the delivery of routes. I took no ledger of it.
+- **Real runs on calm days lose more readings** on three of four seeds, such as 0.00027 against 0.00016 on `shallow`. I did not trace those.
+- **The source grows by 470 lines,** although two ways of recovery go.
+
+## Why it is still a patch
+Any change to the cells draws all measured schedules anew, and tests that play one seed then change their results both ways. The patch unmarks eight known issues whose tests now pass,
+and moves the marks of others to the seeds that fail. These unmarked tests fail with it. The counts are failures on ten other seeds.
+
+| test | without, with the patch | what I saw |
+|---|---|---|
+| `test_a_cut_near_the_gateway_of_a_ring_is_got_round_too`, seed 0 | 0, 1 | A lone sensor whose ways are all cut waits 65 rounds for a hail from its own side |
+| `test_a_new_trunks_briefing_goes_round_a_dead_link`, 1 and 3 | 1, 2 | A long call is too slow through a detour |
+| `test_the_far_end_of_a_long_ward_is_served_though_it_was_cut_off_during_the_takeover`, 3 | 2, 3 | Six sensors are still out at the end |
+| `test_a_query_breaks_off_a_repair_so_that_one_pass_serves_both` | 10, 0 | The further pass loses a whole mesh. Why all ten fail without the patch is not traced |
+| `test_a_gateway_carries_on_when_an_exchange_takes_the_last_slot_of_a_round`, 3 | 0, 0 | Rounds of a second have one sweep |
+| `test_a_small_bridge_lasts_about_as_long_as_under_packed`, 600 | | 1.029 times the charge of `packed`, where 1.02 is allowed |
+| `test_a_mesh_is_not_judged_by_its_census_and_its_installers_schedule` | | A ratio of 1.68, where 1.5 is allowed. Not traced |
+
+Most of the mesh's tests ran one line of `gateway.py` earlier, so the marks need one more run. The lossy chain's test of coverage failed there too, while it was still marked.
+The soak's tests pass. The soak on fresh seeds, and the promise check, have not been run to their ends.
+
+The patch raises `FLASH_VERSION`, since the old routes do not fit the new timetable. So hosts commission their nodes afresh, which loses the histories in their flash.
