@@ -167,6 +167,27 @@ On one seed each of `field`, `steady`, `drift`, `faults` and `fades`, every use 
 - **24,000 sensors on one gateway** aimed at 9 years. One rotation gives 4.9, which `run` projects to 9.0 over a day. A change
   of shift leaves up to 1,300 sensors unreached for a round.
 
+## After the rules for late branches and for rest
+
+These are short runs of `oddspan run`, 600 rounds or 840 for `traffic`, before and after [the rules for late and lost branches](lost-branches.md) and [those for a gateway's outage](resting-without-a-gateway.md).
+A cell is coverage with the warm-up, share of raw, the worst-off sensor's years, and `incomplete` rounds. Short runs understate life. No verdict was wrong, and no whole day was played.
+The outage's faults were found in the run of `storms` on this seed, so that row is no independent check.
+
+| site, seed | at 1ce651b1 | at 74a3b8eb |
+|---|---|---|
+| `traffic`, 4101 | 0.99998, 14.7%, 4.3, 0 | 0.9996, 14.7%, 4.2, 0 |
+| `traffic`, 4102 | 0.9988, 17.0%, 4.5, 1 | 0.9994, 16.9%, 4.6, 0 |
+| `traffic`, 4103 | 0.99995, 16.0%, 4.4, 0 | 0.99992, 15.7%, 4.6, 0 |
+| `steel-fades`, 4101 | 0.9957, 20.5%, 2.3, 2 | 0.99987, 19.3%, 2.3, 0 |
+| `rough`, 4101 | 0.9960, 23.5%, 1.6, 1 | 0.9983, 23.2%, 1.5, 0 |
+| `shallow`, 4101 | 0.9998, 28.7%, 3.8, 0 | 0.9998, 29.9%, 3.0, 0 |
+| `storms`, 4101 | 0.918, 33.2%, 1.8, 15 | 0.981, 20.0%, 3.1, 2 |
+| `storms-2`, 4101 | 0.981, 19.9%, 2.4, 4 | 0.978, 20.6%, 2.8, 8 |
+
+Three rows are worse, and none was traced. `shallow` sends more, and its worst-off sensor lasts a fifth less in this one run.
+`traffic` 4101 lacks 1,855 sensors in one round of its warm-up. `storms-2` has no `incomplete` round in its storms any more, where it had three,
+but six running just after the jammed zone has passed a gateway, where it had one.
+
 ## With the patch for the cells
 
 These are short runs: 840 rounds of `traffic`, and 600 of the others. Each verdict was checked, and none was wrong. A cell is coverage, share of raw, the worst-off sensor's years and the rounds that were not exact.
