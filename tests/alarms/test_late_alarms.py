@@ -325,7 +325,21 @@ def test_growth_that_would_only_just_have_risen_in_time_rises_behind_a_late_logg
 
 @pytest.mark.parametrize(
     "seed",
-    [8100385, 8201847, 8201914, 200051, 200067, 200122, 200135, 200146, 200203, 200285, 200287, 200308],
+    [
+        8100385,
+        8201847,
+        8201914,
+        8203391,
+        200051,
+        200067,
+        200122,
+        200135,
+        200146,
+        200203,
+        200285,
+        200287,
+        200308,
+    ],
 )
 def test_damage_that_swings_between_two_values_rises_in_whatever_order_its_records_come(tmp_path, seed):
     assert LateAlarms(tmp_path, seed, swinging=True).breaches() == []

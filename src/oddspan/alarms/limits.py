@@ -161,10 +161,8 @@ class LimitAlarms(Struct, omit_defaults=True):
             for sensor, each in (values_of(decision) if wanted else {}).items()
             if is_among(sensor, wanted) and sensor < site.sensors
         }
-        seen = (
-            each for name, each in self.incidents.items() if name in heed.acknowledged and not each.waiting
-        )
-        self.growth.acknowledge(union(*(each.sensors for each in seen)))
+        for incident in (each for name, each in self.incidents.items() if name in heed.acknowledged):
+            self.growth.acknowledge(without(incident.sensors, union(*incident.waiting.values())))
         grown, spells = self.growth.take(beyond, values, site, latest, at), self._due(new, listed, site, at)
         further = common(common(grown.sensors, union(*self.alarmed.values())), [(0, site.sensors)])
         due = _merged(spells, _renewed({}, _renewed(self.alarmed, listed, beyond), further))
