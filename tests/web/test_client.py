@@ -248,7 +248,8 @@ def test_a_stations_alarms_events_and_rounds_come_as_objects_and_as_frames(clust
     assert results.frame("alarms")["sensor", "time"].rows() == [
         ("=1+1", datetime(2027, 3, 2, 8, 31, 30, 0, UTC))
     ]
-    assert [len(results.frame(table, range(1, 2))) for table in tables.COLUMNS] == [6, 1, 3, 3, 0, 0, 2]
+    rows = [len(results.frame(table, range(1, 2))) for table in tables.COLUMNS]
+    assert rows == [6, 1, 3, 3, 0, 0, 2, 0, 0]
 
 
 def test_run_plays_a_site_and_names_a_bad_one(tmp_path):
