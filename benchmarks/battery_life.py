@@ -17,13 +17,13 @@ import numpy as np
 
 from benchmarks.tables import print_table
 from harness.scenes import played, power, unreached
+from oddspan.protocol.life import Basis, ChargeRecord, cautious_uc, projected_uc, years_of
+from oddspan.settings.schema import Bridge
 from oddspan.sim.local import WARMUP_ROUNDS
 from oddspan.sim.meter import Meters
 from oddspan.site.bridge.write import write_generated
 from oddspan.site.links import search
 from oddspan.site.load import load_site
-from oddspan.site.settings import Bridge
-from oddspan.telemetry.life import Basis, ChargeRecord, cautious_uc, projected_uc, years_of
 
 LENGTHS = 25, 50, 100, 200, 400, 800, 1600
 DAY_WARMUP = 240

@@ -21,12 +21,12 @@ from harness.overloads import limited_site, time_ms
 from harness.processes import oddspan as command
 from harness.web.fake import START, FakeBackend, Log, decide, indexed, served
 from harness.web.helpers import answered
-from oddspan.alarms import snapshot
 from oddspan.api.times import Times
 from oddspan.api.views import Views
 from oddspan.detect.limits import StepBreach
 from oddspan.exceedances.from_log import LogExceedances
 from oddspan.exceedances.register import FILE, Register
+from oddspan.history import snapshot
 from oddspan.log.decision import ranges
 from oddspan.log.record import Identity, LogHead
 from oddspan.log.replica import State

@@ -15,7 +15,7 @@ from unittest.mock import patch
 import numpy as np
 
 from harness.fetching import Scene
-from oddspan.alarms.fetches import BUDGETS
+from oddspan.history.fetches import BUDGETS
 from oddspan.log.fetches import HISTORY
 from oddspan.site.load import load_site
 

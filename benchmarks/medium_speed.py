@@ -16,8 +16,8 @@ from pathlib import Path
 import numpy as np
 
 from harness import every_slot_medium
-from oddspan.mesh.radio import SAMPLE, TELL, WAIT
-from oddspan.port.messages import NEVER
+from oddspan.protocol.messages import NEVER
+from oddspan.protocol.radio import SAMPLE, TELL, WAIT
 from oddspan.sim.installer import Installer
 from oddspan.sim.local import play, rare_collections
 from oddspan.sim.medium import Medium

@@ -15,8 +15,8 @@ from oddspan.detect.cells import CellCounts
 from oddspan.detect.query import NAMES, Query
 from oddspan.detect.summary import LaneSummary, ZoneTally, encode_summary, summarize_lane
 from oddspan.mesh.timetable import CENSUS_PERIOD, CENSUS_ROUNDS
-from oddspan.mesh.wire import Answer, Ask, Custody, Deposit, roll_of
-from oddspan.site.settings import SLOTS_PER_SECOND
+from oddspan.protocol.wire import Answer, Ask, Custody, Deposit, roll_of
+from oddspan.settings.schema import SLOTS_PER_SECOND
 
 FIRST_SLOTS, SLOW_SLOTS, SLOW_SHARE = (780, 800), (800, 900), 0.1
 """When the standing pass ends: mostly, and in so many rounds otherwise."""

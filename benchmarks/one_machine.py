@@ -20,9 +20,9 @@ from typing import NamedTuple
 from benchmarks.oracle import Oracle
 from benchmarks.tables import print_table
 from oddspan.results import Results
+from oddspan.settings.schema import Bridge
 from oddspan.site.bridge.write import write_generated
 from oddspan.site.load import load_site
-from oddspan.site.settings import Bridge
 
 SAMPLE_S = 0.5
 FILES = "rounds.jsonl", "radio.csv", "meters.csv"

@@ -14,9 +14,9 @@ from pathlib import Path
 
 from benchmarks.tables import print_table
 from harness.scenes import played, power, unreached
+from oddspan.settings.schema import Bridge
 from oddspan.site.bridge.write import write_generated
 from oddspan.site.load import load_site
-from oddspan.site.settings import Bridge
 
 START, AFTER = 4, 20
 CASES = {

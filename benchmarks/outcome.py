@@ -10,10 +10,10 @@ import numpy as np
 from benchmarks.ledger.accounts import Accounts
 from benchmarks.oracle import Oracle
 from oddspan.mesh.gateway.gateway import Gateway
-from oddspan.mesh.radio import SLOTS_PER_SECOND
 from oddspan.mesh.sensor import Sensor
+from oddspan.protocol.life import years_of
+from oddspan.protocol.radio import SLOTS_PER_SECOND
 from oddspan.sim.local import play
-from oddspan.telemetry.life import years_of
 
 
 @dataclass(frozen=True)

@@ -27,9 +27,9 @@ from scipy.sparse.csgraph import dijkstra
 
 from benchmarks.outcome import measure
 from benchmarks.tables import print_table
+from oddspan.settings.schema import Bridge
 from oddspan.site.bridge.write import write_generated
 from oddspan.site.load import load_site
-from oddspan.site.settings import Bridge
 
 PROTOCOLS = {"detector": "#0072b2", "packed": "#009e73", "classic": "#e69f00", "raw": "#777777"}
 PURPOSES = {

@@ -16,9 +16,9 @@ import numpy as np
 
 from benchmarks.tables import print_table
 from harness.scenes import event, played, routes_of, subtree, unreached
+from oddspan.settings.schema import Bridge
 from oddspan.site.bridge.write import write_generated
 from oddspan.site.load import load_site
-from oddspan.site.settings import Bridge
 
 SENSORS, ROUNDS, WARMUP = 6000, 120, 20
 

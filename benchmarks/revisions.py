@@ -17,10 +17,10 @@ from harness.patches import watched
 from harness.scenes import check, unreached
 from harness.sites import edit_site
 from oddspan.mesh.gateway.config_delivery import ConfigDelivery
+from oddspan.settings.schema import Bridge
 from oddspan.sim.local import play
 from oddspan.site.bridge.write import write_tables
 from oddspan.site.load import load_site
-from oddspan.site.settings import Bridge
 
 ROUND, SETTLING = 30, 20
 

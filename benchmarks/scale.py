@@ -42,10 +42,10 @@ from oddspan.log.record import Identity
 from oddspan.log.store import initialise
 from oddspan.net.config import Cluster, Hosts, Station, load_cluster
 from oddspan.net.keys import make_keys
+from oddspan.readings.writing import write_csv
+from oddspan.settings.schema import SLOTS_PER_SECOND, Bridge
 from oddspan.site.bridge.write import write_generated
-from oddspan.site.formats.writing import write_csv
 from oddspan.site.load import load_site
-from oddspan.site.settings import SLOTS_PER_SECOND, Bridge
 
 NAMES = "abc"
 MONTH_S = 30 * 86400
@@ -160,19 +160,19 @@ def serve(plan, name, data, out):
 
     It kills itself if it leads when the leader is to be killed.
     """
-    from oddspan.mesh.wire import Answer
-    from oddspan.station.desk import Desk
+    from oddspan.protocol.wire import Answer
+    from oddspan.station.port_server import PortServer
     from oddspan.station.process import run_station
 
-    note, receive = out / f"{name}.start", Desk.receive
+    note, receive = out / f"{name}.start", PortServer.receive
     earliest_s = float(note.read_text()) if (restarted := note.exists()) else float("inf")
     kill_slot = Kills.of(plan).leader_round * load_site(plan / "site").round_slots + KILL_S * SLOTS_PER_SECOND
 
-    def timed(desk, host, report, now_s):
+    def timed(port_server, host, report, now_s):
         nonlocal earliest_s, kill_slot
         if report.slot >= kill_slot:
             kill_slot = float("inf")
-            if desk.clock.term is not None and not restarted:
+            if port_server.clock.term is not None and not restarted:
                 answers.flush()
                 signal.raise_signal(signal.SIGKILL)
         arrived_s = time.time() - (time.monotonic() - now_s)
@@ -183,7 +183,7 @@ def serve(plan, name, data, out):
             if isinstance(a, Answer):
                 row = a.round, a.gateway, a.slot, len(a.queries), len(a.missing), a.mending, a.last
                 print(*row, f"{arrived_s:.2f}", sep=",", file=answers)
-        return receive(desk, host, report, now_s)
+        return receive(port_server, host, report, now_s)
 
     def note_pause(phase, collection):
         nonlocal collecting_s
@@ -192,7 +192,7 @@ def serve(plan, name, data, out):
         elif (pause_s := time.monotonic() - collecting_s) > 0.25:
             print(f"a collection of generation {collection['generation']} took {pause_s:.2f} s", flush=True)
 
-    Desk.receive, collecting_s = timed, 0
+    PortServer.receive, collecting_s = timed, 0
     gc.callbacks.append(note_pause)
     with (out / f"{name}.answers.csv").open("a", buffering=1) as answers:
         print("round,gateway,slot,queries,missing,mending,last,arrived_s", file=answers)

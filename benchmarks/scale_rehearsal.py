@@ -25,17 +25,17 @@ from msgspec import structs
 
 from benchmarks import scale
 from benchmarks.model_gateway import ModelGateway
-from oddspan.mesh.wire import Finish
 from oddspan.net.config import host_name, load_cluster
 from oddspan.net.transport import Endpoint, Handler, stretch
-from oddspan.port.hostlink import HostToStation, StationToHost
-from oddspan.port.messages import REPORT_S
+from oddspan.protocol.health import Gauge
+from oddspan.protocol.hostlink import HostToStation, StationToHost
+from oddspan.protocol.messages import REPORT_S
+from oddspan.protocol.wire import Finish
 from oddspan.runtime.process import raise_open_file_limit
+from oddspan.settings.schema import SLOTS_PER_SECOND
 from oddspan.sim.host.paced import next_turn_s
 from oddspan.site.load import load_site
-from oddspan.site.settings import SLOTS_PER_SECOND
 from oddspan.station.setup import settings_for
-from oddspan.telemetry.health import Gauge
 
 
 class StandIn:

@@ -3,8 +3,8 @@
     python -m benchmarks.station_load [--hosts 1000] [--clients 1000] [--busy] [--switch-ms 0.05]
 
 A few hosts play a tiny site, a round every 2 s. The rest hold no sensors, and report once a second as a real
-host does. With --busy a thread of the leading station computes without a break, as its desk does in a hard
-round. A round's delay runs from its saving to its arrival at the last client. Linux only.
+host does. With --busy a thread of the leading station computes without a break, as its port server does in
+a hard round. A round's delay runs from its saving to its arrival at the last client. Linux only.
 """
 
 import argparse
@@ -32,7 +32,7 @@ from oddspan.log.store import initialise
 from oddspan.net.config import Address, host_name, load_cluster
 from oddspan.net.keys import make_keys
 from oddspan.net.transport import Endpoint, Handler
-from oddspan.port.hostlink import HostToStation, StationToHost
+from oddspan.protocol.hostlink import HostToStation, StationToHost
 from oddspan.runtime.process import raise_open_file_limit
 
 WATCH_S = 30

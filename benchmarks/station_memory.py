@@ -12,9 +12,9 @@ from pathlib import Path
 
 from harness.processes import Processes, kill
 from oddspan.remote import Remote
+from oddspan.settings.schema import Bridge
 from oddspan.site.bridge.write import write_generated
 from oddspan.site.load import load_site
-from oddspan.site.settings import Bridge
 
 WHOLE = (
     "alarms",

@@ -16,10 +16,10 @@ from statistics import median
 from benchmarks.model_gateway import ModelGateway
 from benchmarks.oracle import Oracle
 from benchmarks.tables import print_table
-from oddspan.mesh.wire import Ask
+from oddspan.protocol.wire import Ask
+from oddspan.settings.schema import SLOTS_PER_SECOND, Bridge
 from oddspan.site.bridge.write import write_generated
 from oddspan.site.load import load_site
-from oddspan.site.settings import SLOTS_PER_SECOND, Bridge
 from oddspan.station.setup import conductor_for, settings_for
 
 

@@ -24,10 +24,10 @@ from oddspan.log.reader import StoreReader
 from oddspan.log.replica import State
 from oddspan.log.store import Store, Write, initialise
 from oddspan.log.tools import backup, verify
+from oddspan.settings.schema import Bridge
 from oddspan.sim.local import play
 from oddspan.site.bridge.write import write_generated
 from oddspan.site.load import load_site
-from oddspan.site.settings import Bridge
 
 
 def build(folder, rounds, bodies):

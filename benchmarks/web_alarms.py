@@ -18,8 +18,8 @@ from harness.web.helpers import bridge
 from oddspan.alarms import marks, outliers
 from oddspan.alarms.rules import Tracker
 from oddspan.alarms.watched import wanted
+from oddspan.settings.schema import AlarmSettings
 from oddspan.site.load import load_site
-from oddspan.site.settings import AlarmSettings
 
 
 def delays(site, rounds):

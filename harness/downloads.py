@@ -16,7 +16,7 @@ from msgspec import structs
 
 from harness.log.stations import BrokenPromise, Stations
 from oddspan.log.decision import Decision
-from oddspan.port.downloads import Stated
+from oddspan.protocol.downloads import Stated
 from oddspan.sim.host.download import FilePlacement
 from oddspan.sim.host.tally import FileTallies
 from oddspan.site.history import History

@@ -6,7 +6,7 @@ Too slow for the product (journal/simulator-speed.md), but short enough to check
 real medium against it.
 """
 
-from oddspan.mesh.radio import CHARGE, GUARD_SLOTS, LISTEN, LISTEN_ALL, SAMPLE, SCAN, SEND, TAKE_TIME
+from oddspan.protocol.radio import CHARGE, GUARD_SLOTS, LISTEN, LISTEN_ALL, SAMPLE, SCAN, SEND, TAKE_TIME
 
 
 def _spelt_out(steps):

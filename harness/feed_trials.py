@@ -28,8 +28,8 @@ from harness.made_loggers import ZONE, FileLogger, TopicLogger
 from harness.made_servers import JsonLogger
 from oddspan.log.decision import PEAKS
 from oddspan.log.values import values_of
+from oddspan.settings.schema import as_toml
 from oddspan.site.load import load_site
-from oddspan.site.settings import as_toml
 
 RECORDS = 36
 SHOWING = 5

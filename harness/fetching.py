@@ -8,16 +8,16 @@ import msgspec
 import numpy as np
 
 from harness.scenes import check
-from oddspan.alarms.fetches import snapshot_request
 from oddspan.api.fetches import FetchViews
 from oddspan.api.times import Times
 from oddspan.api.views import Views
+from oddspan.history.fetches import snapshot_request
 from oddspan.log.fetches import HISTORY, SNAPSHOT
 from oddspan.log.record import Note, RoundRecord
 from oddspan.sim.local import play
 from oddspan.site.history import History
 from oddspan.station import succession
-from oddspan.station.courier import Courier
+from oddspan.station.fetch_dispatcher import FetchDispatcher
 
 
 class Scene:
@@ -25,7 +25,7 @@ class Scene:
 
     def __init__(self, site):
         self.site, self.history = site, History.played(site)
-        self.courier, self.decisions = Courier("detector", lockstep=True), []
+        self.fetch_dispatcher, self.decisions = FetchDispatcher("detector", lockstep=True), []
 
     def play(self, wishes, *events, **options):
         def note(decision):
@@ -34,17 +34,21 @@ class Scene:
             if decision.round in wishes:
                 wishes[decision.round](self)
 
-        with patch.object(succession, "Courier", lambda *_: self.courier):
+        with patch.object(succession, "FetchDispatcher", lambda *_: self.fetch_dispatcher):
             self.played = play(self.site, events=events, on_decision=note, **options)
         return self
 
     def ask_for_snapshot(self, number):
         site = self.history.sites[self.decisions[number].revision]
-        self.courier.add(snapshot_request(self.decisions[number], site, len(self.decisions) - 1, None, True))
+        self.fetch_dispatcher.add(
+            snapshot_request(self.decisions[number], site, len(self.decisions) - 1, None, True)
+        )
 
     def ask_for_history(self, sensor):
         number, site = len(self.decisions) - 1, self.history.sites[self.decisions[-1].revision]
-        self.courier.add(self.courier._fetches.history_request(sensor, number, site, number))
+        self.fetch_dispatcher.add(
+            self.fetch_dispatcher._fetches.history_request(sensor, number, site, number)
+        )
 
     def rounds(self, first, limit):
         return [
@@ -52,11 +56,11 @@ class Scene:
         ]
 
     def notes(self, first, limit):
-        own = enumerate([*self.courier.unsaved][first : first + limit], first)
+        own = enumerate([*self.fetch_dispatcher.unsaved][first : first + limit], first)
         return [Note(number, b"", b"", msgspec.msgpack.encode(each), each.id, 0) for number, each in own]
 
     def notes_named(self, prefix):
-        ids = sorted((each.id, number) for number, each in enumerate(self.courier.unsaved))
+        ids = sorted((each.id, number) for number, each in enumerate(self.fetch_dispatcher.unsaved))
         return [number for name, number in ids if name.startswith(prefix)]
 
     def start_time(self):

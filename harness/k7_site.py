@@ -21,9 +21,9 @@ from pathlib import Path
 import numpy as np
 import polars as pl
 
-from oddspan.site.formats.writing import write_csv
+from oddspan.readings.writing import write_csv
+from oddspan.settings.schema import FREQUENCIES
 from oddspan.site.load import load_site
-from oddspan.site.settings import FREQUENCIES
 
 BURST_S = 60
 """The rows of one burst are stamped within this many seconds."""

@@ -10,9 +10,9 @@ import numpy as np
 import pytest
 import tomli_w
 
+from oddspan.downloads.toa5 import import_toa5
 from oddspan.errors import UserError
 from oddspan.site.load import load_site
-from oddspan.site.toa5 import import_toa5
 
 START = datetime(2027, 3, 17, 8, tzinfo=UTC)
 NAMES = ["H1", "H2", "H12"]

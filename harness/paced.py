@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from harness.scenes import check
-from oddspan.mesh.radio import EXCHANGE_SLOTS
+from oddspan.protocol.radio import EXCHANGE_SLOTS
 from oddspan.sim.local import rare_collections
 from oddspan.sim.medium import Medium
 from oddspan.sim.share import Share, Staging

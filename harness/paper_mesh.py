@@ -14,8 +14,8 @@ from oddspan.detect.exact import verdict
 from oddspan.detect.query import Query
 from oddspan.detect.summary import decode_summary, encode_summary, merge, summarize
 from oddspan.log.decision import members
-from oddspan.mesh.settings import Settings
-from oddspan.mesh.wire import Answer, Ask
+from oddspan.protocol.settings import Settings
+from oddspan.protocol.wire import Answer, Ask
 from oddspan.station.conductor import Conductor
 
 ROUND_SLOTS = 3000

@@ -5,8 +5,9 @@ from functools import partial
 
 import numpy as np
 
-from oddspan.mesh.radio import BEACON_BYTES, BROADCAST, LISTEN, LISTEN_ALL, SAMPLE, SCAN, SEND, TAKE_TIME
-from oddspan.port.messages import NEVER
+from oddspan.protocol.messages import NEVER
+from oddspan.protocol.radio import BEACON_BYTES, BROADCAST, LISTEN, LISTEN_ALL, SAMPLE, SCAN, SEND, TAKE_TIME
+from oddspan.settings.schema import BatterySettings
 from oddspan.sim import trace
 from oddspan.sim.border import Border
 from oddspan.sim.links import LossyLinks
@@ -15,7 +16,6 @@ from oddspan.sim.meter import Meters
 from oddspan.sim.outputs import MeterTotals, merge
 from oddspan.sim.world import hosts_around
 from oddspan.site.model import FaultEvent
-from oddspan.site.settings import BatterySettings
 
 ROUND_SLOTS = 200
 STAR = [(0, 1, 0), (0, 2, 0)]

@@ -3,7 +3,7 @@
 import numpy as np
 
 from harness.sites import random_site
-from oddspan.site.formats.writing import write_csv
+from oddspan.readings.writing import write_csv
 from oddspan.site.load import load_site
 
 

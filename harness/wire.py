@@ -22,8 +22,8 @@ from oddspan.detect.summary import decode_summary, encode_summary, summarize
 from oddspan.log.decision import Decision
 from oddspan.log.messages import ClockSample, Message
 from oddspan.net.admission import PROTOCOL_VERSION
-from oddspan.port.hostlink import HostToStation, StationToHost
-from oddspan.port.messages import GatewayToStation, StationToGateway
+from oddspan.protocol.hostlink import HostToStation, StationToHost
+from oddspan.protocol.messages import GatewayToStation, StationToGateway
 
 RECORDS = Path(__file__).parents[1] / "tests/net/wire"
 KINDS = {

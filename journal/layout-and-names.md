@@ -11,16 +11,16 @@ The guess was that so large a growth had left much dead code. It had not.
 | step | lines of `src`, by itself |
 |---|---|
 | Dead code, by vulture and then by mypy's types, which also find a method whose name another class uses | about -10: two methods |
-| Letting `migration/` import what it had copied | -267 |
+| Letting `legacy/` import what it had copied | -267 |
 | Ending the circles in `site/` and `feed/` | about +45 |
-| Splitting `site/write.py`, `site/settings.py` and `client.py` | +48 |
+| Splitting `site/write.py`, `settings/schema.py` and `client.py` | +48 |
 | Longer names outside the mesh, as more lines wrap | +138 |
 
 Four rivals that only this journal needed took 285 lines from `benchmarks/`. What remains is features. Only dropping some would reach the aim.
 
 ## The frozen rules
 
-`migration/` was a whole copy of 0.3.0's alarms, so that no later edit could move an event that users have seen. Its notes, bookings, shelves, leaps
+`legacy/` was a whole copy of 0.3.0's alarms, so that no later edit could move an event that users have seen. Its notes, bookings, shelves, leaps
 and range sets were still the same as today's. One option was to keep the copies under other names. We share them, since
 `test_frozen_rules.py` replays archived logs: a bug planted in each of `leaps.py`, `works.py` and `stretches.py` failed it. Whoever must change
 one of these copies it back first. Classes that do differ begin with `Legacy`.
@@ -28,7 +28,7 @@ one of these copies it back first. Classes that do differ begin with `Legacy`.
 ## Circles
 
 Moving `Links` and the steps of a value out of `site/model.py` ended the circle among modules. The contract is stricter, and counts a package as one.
-It showed that `site/formats/` held both readers that know no site and three users of whole sites: events, the TOA5 importer and the feed's reader. Those moved out.
+It showed that `readings/` held both readers that know no site and three users of whole sites: events, the TOA5 importer and the feed's reader. Those moved out.
 
 ## Names
 

@@ -91,7 +91,7 @@ and moves the marks of others to the seeds that fail. These unmarked tests fail 
 |---|---|---|
 | `test_a_cut_near_the_gateway_of_a_ring_is_got_round_too`, seed 0 | 0, 1 | A lone sensor whose ways are all cut waits 65 rounds for a hail from its own side |
 | `test_a_new_trunks_briefing_goes_round_a_dead_link`, 1 and 3 | 1, 2 | A long call is too slow through a detour |
-| `test_the_far_end_of_a_long_ward_is_served_though_it_was_cut_off_during_the_takeover`, 3 | 2, 3 | Six sensors are still out at the end |
+| `test_the_far_end_of_a_long_adopted_mesh_is_served_though_it_was_cut_off_during_the_takeover`, 3 | 2, 3 | Six sensors are still out at the end |
 | `test_a_query_breaks_off_a_repair_so_that_one_pass_serves_both` | 10, 0 | The further pass loses a whole mesh. Why all ten fail without the patch is not traced |
 | `test_a_gateway_carries_on_when_an_exchange_takes_the_last_slot_of_a_round`, 3 | 0, 0 | Rounds of a second have one sweep |
 | `test_a_small_bridge_lasts_about_as_long_as_under_packed`, 600 | | 1.029 times the charge of `packed`, where 1.02 is allowed |

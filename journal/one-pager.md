@@ -1,7 +1,7 @@
 # One pager for the webhook and Alertmanager
 
 The two senders each decided what an outage is and what goes ahead. Each lacked fixes that the other had, and each had conditions under
-which no station sent a saved alarm. Now `alerting/pager.py` decides, and the senders deliver through `alerting/receiver.py`. Every outage test
+which no station sent a saved alarm. Now `paging/pager.py` decides, and the senders deliver through `paging/receiver.py`. Every outage test
 in `tests/alarms/test_outages.py` runs with each sender alone, as a webhook had hidden Alertmanager's faults.
 
 ## Who tells

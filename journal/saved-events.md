@@ -90,4 +90,4 @@ The first version broke `replace-station`, which connects as a station and took 
 ## Size
 
 `alarms/` had 6,031 lines. With the latch, limits and saved events it had 4,493, against a target of 3,800. It is below that only because the running parts
-then moved to `alerting/`, so that the station could own them. `migration/` holds 4,500 more, none of whose functions is unused.
+then moved to `paging/`, so that the station could own them. `legacy/` holds 4,500 more, none of whose functions is unused.

@@ -54,4 +54,4 @@ Now the end has the true time of the restore. If the works had in fact been ende
 ## Upgrades
 
 The last release passes over a note that it does not know, and takes over any saved event that it has not found itself. If its findings are saved first, the shelf is still there,
-and the leader saves another note. So the note can be written in the release that introduces it. `Shelf` and `Booking` keep their stored form, and `migration/leaps.py` has the old moves for logs up to 0.3.0.
+and the leader saves another note. So the note can be written in the release that introduces it. `Shelf` and `Booking` keep their stored form, and `legacy/leaps.py` has the old moves for logs up to 0.3.0.

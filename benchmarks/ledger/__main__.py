@@ -20,13 +20,13 @@ from benchmarks.ledger.accounts import Accounts
 from benchmarks.ledger.losses import Losses
 from benchmarks.tables import print_table
 from harness.scenes import unreached
-from oddspan.mesh import radio
 from oddspan.mesh.gateway.gateway import Gateway
 from oddspan.mesh.sensor import Sensor
+from oddspan.protocol import radio
+from oddspan.protocol.life import years_of
 from oddspan.sim import local
 from oddspan.sim.meter import Meters
 from oddspan.site.load import load_site
-from oddspan.telemetry.life import years_of
 
 WORST, MIDDLE, DEAREST_ROUNDS = 20, 100, 8
 REST = "sleep, sample"

@@ -8,10 +8,10 @@ listen for several duties, so each slot is booked to the duty that owns it.
 from bisect import bisect_left
 from collections import Counter, defaultdict
 
-from oddspan.mesh import radio
 from oddspan.mesh.mac import frames
-from oddspan.mesh.radio import LISTEN_ALL, SAMPLE, SCAN, SEND, TELL
 from oddspan.mesh.timetable import MOST_SWEEPS
+from oddspan.protocol import radio
+from oddspan.protocol.radio import LISTEN_ALL, SAMPLE, SCAN, SEND, TELL
 
 PURPOSES = (
     ("Child.", "own cell"),
@@ -28,7 +28,7 @@ PURPOSES = (
     ("serve_calls", "calls"),
     ("Collector.", "calls"),
     ("notice", "notices"),
-    ("hail", "beacons"),
+    ("invite", "beacons"),
     ("wake_up", "beacons"),
     ("keep_time", "ticks"),
     ("Upkeep.", "downlink"),

@@ -1,4 +1,4 @@
-"""`Stations` with their real desks, and real gateways' `Port`s, in simulated time.
+"""`Stations` with their real port servers, and real gateways' `Port`s, in simulated time.
 
 Each gateway reads the moment into its first sensor, so a saved verdict shows which readings it is of.
 """
@@ -18,11 +18,11 @@ from harness.sites import random_site
 from oddspan import gateway
 from oddspan.log.node import ReplicaNode
 from oddspan.net.config import Cluster, Station
-from oddspan.port import kept
-from oddspan.port.messages import REPORT_S, GatewayToStation, StationToGateway
-from oddspan.port.names import RoundName
+from oddspan.protocol import kept
+from oddspan.protocol.messages import REPORT_S, GatewayToStation, StationToGateway
+from oddspan.protocol.names import RoundName
 from oddspan.site.load import load_site
-from oddspan.station import clock, desk_thread
+from oddspan.station import clock, port_thread
 from oddspan.station.dating import ClockCalendar
 from oddspan.station.revisions import Revisions
 
@@ -64,7 +64,7 @@ class Wired:
         self.suspended = set()
         """The gateways whose machines sleep."""
         self.hung = set()
-        """The stations whose desks take no step, though their connections and their logs go on."""
+        """The stations whose port servers take no step, though their connections and their logs go on."""
         self.taken = []
         """The row, the round's name and the time of each reading."""
         self.judged = []
@@ -77,7 +77,7 @@ class Wired:
         """Of the gateways' reports."""
         self.files = defaultdict(list)
         """By path, all that each file of a gateway has held."""
-        self.ports, self.desks, self._machine = {}, {}, None
+        self.ports, self.port_servers, self._machine = {}, {}, None
         self._programs, self._beat_s = {}, {}
         self._stepped_s = defaultdict(float)
         """When each station's log last took a step."""
@@ -141,14 +141,14 @@ class Wired:
     def _follow_replica_nodes(self):
         for name, machine in self.stations.machines.items():
             node = machine.replica_node
-            if name in self.desks and self.desks[name]._pair.replica_node is not node:
-                del self.desks[name]
+            if name in self.port_servers and self.port_servers[name]._pair.replica_node is not node:
+                del self.port_servers[name]
                 self.hung.discard(name)
-            if node and name not in self.desks:
+            if node and name not in self.port_servers:
                 node.decide = partial(self._decide, name)
                 pair = SimpleNamespace(replica_node=node, subscribers=[], busy_s=0, wake=lambda: None)
                 pair.revisions = Revisions(node, self.site, self.cluster)
-                self.desks[name] = desk_thread.DeskThread(self.cluster, self.site, pair)
+                self.port_servers[name] = port_thread.PortThread(self.cluster, self.site, pair)
 
     def _turn_of_gateway(self, row):
         port, stations = self.ports[row], self.stations
@@ -160,7 +160,7 @@ class Wired:
                 if self._ends_now(row, name, own, other):
                     port._forget(name)
             elif not other.open and name in self.reach[row] and name in stations.running():
-                self._links[row, name] = _End(port), _End(self.desks[name])
+                self._links[row, name] = _End(port), _End(self.port_servers[name])
                 port._repeat()
         if stations.now_s - self._beat_s[row] >= REPORT_S:
             self._beat_s[row] = stations.now_s
@@ -169,14 +169,14 @@ class Wired:
             self._programs[row].send(None)
 
     def _turn_of_station(self, name):
-        desk, peers = self.desks[name], self.cluster.peer_names
+        port_server, peers = self.port_servers[name], self.cluster.peer_names
         for row, peer in enumerate(peers):
             other, own = self._ends(row, name)
             if own.open:
                 while own.coming and own.coming[0][0] <= self.stations.now_s:
-                    desk.handler.message(peer, _REPORTS.decode(own.coming.popleft()[1]))
+                    port_server.handler.message(peer, _REPORTS.decode(own.coming.popleft()[1]))
                 if self._ends_now(row, name, own, other):
-                    desk.handler.down(peer)
+                    port_server.handler.down(peer)
 
         def send(peer, reply):
             self._put(self._ends(peers.index(peer), name)[0], reply)
@@ -186,23 +186,23 @@ class Wired:
 
         if self.stations.machines[name].busy_until_s <= self.stations.now_s:
             self._stepped_s[name] = self.stations.now_s
-        desk._pair.busy_s = self.stations.now_s - self._stepped_s[name]
+        port_server._pair.busy_s = self.stations.now_s - self._stepped_s[name]
         if len(self.stations.running()) > 1:
             self._company_s = self.stations.now_s
-        desk._pair.alone_s = self.stations.now_s - self._company_s
-        if name not in self.hung and (rest := desk._step()):
+        port_server._pair.alone_s = self.stations.now_s - self._company_s
+        if name not in self.hung and (rest := port_server._step()):
             rest(SimpleNamespace(send=send, refuse=refuse))
 
     def _ends(self, row, name):
         ends = self._links.get((row, name)) or (_End(None, open=False),) * 2
-        for end, process in zip(ends, (self.ports.get(row), self.desks.get(name)), strict=True):
+        for end, process in zip(ends, (self.ports.get(row), self.port_servers.get(name)), strict=True):
             end.open &= end.process is process
         return ends
 
     def _ends_now(self, row, name, own, other):
         """A cut and a death show at once. Only silence shows that the other end is paused, or has left."""
         own.silent_s += self.stations.tick_s
-        alive = other.process in (self.ports.get(row), self.desks.get(name))
+        alive = other.process in (self.ports.get(row), self.port_servers.get(name))
         if other.open and row not in self.suspended and name in self.stations.running():
             own.silent_s = 0.0
         own.open = alive and name in self.reach[row] and own.silent_s < SILENCE_S
@@ -248,7 +248,7 @@ def wired(folder, gateways=2, round_seconds=5, seed=0):
 
     with (
         patch.multiple(gateway, steady_s=steady_s, time=SimpleNamespace(time=cluster.wall_s)),
-        patch.multiple(desk_thread, steady_s=steady_s, wall_s=cluster.wall_s),
+        patch.multiple(port_thread, steady_s=steady_s, wall_s=cluster.wall_s),
         patch.multiple(kept._Kept, _load=load, _store=store),
         patch.object(clock, "secrets", SimpleNamespace(randbelow=cluster.stations.random.randrange)),
     ):

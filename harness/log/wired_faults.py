@@ -115,7 +115,7 @@ class History:
         self.stations.machines[name].paused ^= True
 
     def hang(self, name, row):
-        """The leader's desk comes to its reports only after the gateways have gone on without it."""
+        """The leader's port server comes to its reports only after the gateways have gone on without it."""
         name = self.stations.leader() or name
         self.cluster.hung = {name}
         self.stations.run(2 * ROUND_S, self)
@@ -160,9 +160,9 @@ class History:
         self.cluster.errors_s |= dict.fromkeys(machines, error_s)
 
     def revise(self, name, row):
-        if not (desk := self.cluster.desks.get(self.stations.leader())):
+        if not (port_server := self.cluster.port_servers.get(self.stations.leader())):
             return
-        revisions, site = desk._pair.revisions, self.cluster.site
+        revisions, site = port_server._pair.revisions, self.cluster.site
         base, edited = revisions.history().site.revision, site.folder / "edited.toml"
         text = (site.folder / "site.toml").read_text()
         edited.write_text(text.replace("threshold = ", f"threshold = {self.counts['revise'] + 1}"))

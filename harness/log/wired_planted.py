@@ -10,7 +10,7 @@ from oddspan.log.ledger import Ledger
 from oddspan.log.order import End
 from oddspan.log.patience import GracePeriod
 from oddspan.log.queue import Queue
-from oddspan.port.names import follows, merged
+from oddspan.protocol.names import follows, merged
 from oddspan.station import clock
 from oddspan.station.clock import Clock
 
@@ -35,15 +35,17 @@ def answers_of_any_clock_joined():
 
 
 def stations_tell_no_names():
-    return patch.object(Clock, "names", lambda own, era: ())
+    return patch.object(Clock, "names", lambda own, revision_interval: ())
 
 
 def station_adds_what_it_knows_by_now():
     drain = Clock.drain
 
-    def adding(own, era, now_s):
-        words, decisions = drain(own, era, now_s)
-        return words, [structs.replace(each, after=merged(each.after, era.names)) for each in decisions]
+    def adding(own, revision_interval, now_s):
+        words, decisions = drain(own, revision_interval, now_s)
+        return words, [
+            structs.replace(each, after=merged(each.after, revision_interval.names)) for each in decisions
+        ]
 
     return patch.object(Clock, "drain", adding)
 

@@ -5,7 +5,7 @@ from msgspec import structs
 from oddspan.log.calendar import Sightings
 from oddspan.log.decision import Decision, refused
 from oddspan.log.draft import draft_of
-from oddspan.port.names import RoundName
+from oddspan.protocol.names import RoundName
 
 SENSORS = 10
 

@@ -3,9 +3,9 @@
 import numpy as np
 
 from harness.scenes import unreached
+from oddspan.settings.schema import Bridge
 from oddspan.site.bridge.write import write_generated
 from oddspan.site.load import load_site
-from oddspan.site.settings import Bridge
 
 
 def bridge(folder, sensors, rounds):

@@ -7,7 +7,7 @@ import numpy as np
 
 from harness.log.stations import BrokenPromise
 from oddspan.log.numbering import NOBODY_DECIDED
-from oddspan.port.names import FIRST_CLOCK
+from oddspan.protocol.names import FIRST_CLOCK
 
 
 def require(condition, complaint):

@@ -7,7 +7,7 @@ from scipy.sparse import coo_array
 from scipy.sparse.csgraph import dijkstra
 
 from harness.soak.bridges import CREW_BATTERIES, SOUND_LOSS
-from oddspan.mesh.radio import FREQUENCIES
+from oddspan.protocol.radio import FREQUENCIES
 
 _BATTERY_ROUNDS = 2
 """Once the faults are over, small batteries are changed this often."""

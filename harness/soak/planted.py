@@ -16,7 +16,7 @@ from oddspan.mesh.collect.cells import Parent
 from oddspan.mesh.gateway.contributions import Contributions
 from oddspan.mesh.gateway.trees import Aggregators
 from oddspan.mesh.mac import beacons
-from oddspan.port.hostlink import Heard
+from oddspan.protocol.hostlink import Heard
 from oddspan.sim.host.paced import PacedHost
 from oddspan.station.clock import Clock, ClockState
 from oddspan.station.coverage import GatewayRosters
@@ -99,7 +99,7 @@ def always_certain():
 
 def gives_up_on_the_absent():
     """Every verdict stays right, but the mesh never recovers."""
-    return patch.multiple(beacons, hail=lambda *_: iter(()), wake_up=lambda *_: iter(()))
+    return patch.multiple(beacons, invite=lambda *_: iter(()), wake_up=lambda *_: iter(()))
 
 
 def replayed_slots():
@@ -125,8 +125,8 @@ def hosts_draw_clocks():
     """A start gives the hosts' rounds a new clock, so their ticks need not stay the rounds' numbers."""
     end_waiting = Clock._end_waiting
 
-    def drawing(clock, era, now_s):
-        end_waiting(clock, era, now_s)
+    def drawing(clock, revision_interval, now_s):
+        end_waiting(clock, revision_interval, now_s)
         if clock.state is ClockState.STARTING and clock.start:
             clock.id = clock.start
 
@@ -138,7 +138,7 @@ def hosts_lag_behind_the_log():
     return patch.multiple(
         Clock,
         _first_slot=lambda clock: max(clock._peers.ready.values()) // clock.round_slots * clock.round_slots,
-        _catch_up=lambda clock, next_round, era: None,
+        _catch_up=lambda clock, next_round, revision_interval: None,
     )
 
 

@@ -1,4 +1,4 @@
-"""The product's own paced hosts and station desks, with time, threads, sockets and files taken out."""
+"""The product's own paced hosts and station port servers, with time, threads, sockets and files taken out."""
 
 import types
 from contextlib import ExitStack, contextmanager
@@ -9,9 +9,9 @@ from unittest.mock import patch
 
 from harness.soak.checks import require
 from oddspan.net.config import host_index, host_name
-from oddspan.port.kept import Content, KeptRevisions
+from oddspan.protocol.kept import Content, KeptRevisions
 from oddspan.sim.host import host, paced
-from oddspan.station import desk_thread
+from oddspan.station import port_thread
 from oddspan.station.revisions import Revisions
 
 
@@ -58,13 +58,13 @@ class _Inline:
 
 @contextmanager
 def simulated_time(clock):
-    """For as long as this lasts, hosts and desks read `clock` and start no threads."""
+    """For as long as this lasts, hosts and port servers read `clock` and start no threads."""
     time = SimpleNamespace(monotonic=clock)
     asyncio = SimpleNamespace(to_thread=_Inline, wait=lambda done: done[0])
     with ExitStack() as patches:
         for module in host, paced:
             patches.enter_context(patch.object(module, "time", time))
-        patches.enter_context(patch.object(desk_thread, "steady_s", clock))
+        patches.enter_context(patch.object(port_thread, "steady_s", clock))
         patches.enter_context(patch.multiple(paced, asyncio=asyncio, background=lambda done: done))
         yield
 
@@ -147,7 +147,7 @@ class SimulatedHost(paced.PacedHost):
         self._loop.close()
 
 
-class SimulatedDesk(desk_thread.DeskThread):
+class SimulatedPortServer(port_thread.PortThread):
     """Lives as long as one start of a station's replica node. `decide` gets every Decision."""
 
     def __init__(self, cluster, site, replica_node, decide, network):
@@ -159,7 +159,7 @@ class SimulatedDesk(desk_thread.DeskThread):
         pair = SimpleNamespace(
             replica_node=self._front, revisions=self.revisions, subscribers=[], wake=lambda: None, busy_s=0
         )
-        pair.alone_s = 0  # No desk here judges without its replica.
+        pair.alone_s = 0  # No port server here judges without its replica.
         super().__init__(cluster, site, pair)
         self._endpoint = network.attach(replica_node.status.name, {"host": self.handler})
         self._due_s = 0.0
@@ -179,7 +179,7 @@ class SimulatedDesk(desk_thread.DeskThread):
         unchanged = self._front.status.duty == self.replica_node.status.duty
         if self._endpoint.paused or (unchanged and self._due_s > now_s):
             return False
-        self._front.status, self._due_s = self.replica_node.status, now_s + desk_thread.TICK_S
+        self._front.status, self._due_s = self.replica_node.status, now_s + port_thread.TICK_S
         if rest := self._step():
             rest(self._endpoint)
         return True

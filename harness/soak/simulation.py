@@ -2,7 +2,7 @@
 
 To recover is to cover every sensor again, and then to reach every sensor with a letter.
 
-The real firmware runs on the real medium, inside the real paced hosts. Each station is a real desk and
+The real firmware runs on the real medium, inside the real paced hosts. Each station is a real port server and
 conductor in front of a real replica. Only time, the network and the disks are simulated. Every Decision is
 checked as it is made, saved or not. The harness holds every station to one gapless log of those Decisions.
 """
@@ -23,7 +23,7 @@ from harness.log.stations import BrokenPromise, Stations
 from harness.soak.checks import check_round, require
 from harness.soak.faults import HostFaults
 from harness.soak.network import Network
-from harness.soak.processes import Shelf, SimulatedDesk, SimulatedHost, simulated_time
+from harness.soak.processes import Shelf, SimulatedHost, SimulatedPortServer, simulated_time
 from harness.soak.scenario import LETTER_ROUNDS, RECOVERY_ROUNDS, Scenario
 from harness.soak.upsets import Upsets
 from oddspan.log.decision import Decision
@@ -33,7 +33,7 @@ from oddspan.log.revisions import revision_id
 from oddspan.mesh.collect.digest import Digest
 from oddspan.mesh.gateway.shifts import Shifts
 from oddspan.net.config import Cluster, Hosts, Station, host_index, host_name
-from oddspan.port.downloads import Placing
+from oddspan.protocol.downloads import Placing
 from oddspan.sim.host.paced import NewLogError
 from oddspan.station.coverage import GatewayRosters
 from oddspan.station.evidence import Evaluator, ParsedAnswer
@@ -232,14 +232,14 @@ class World:
         return [(decision.status, decision.revision) for decision in last] == wanted
 
     def _follow_replica_nodes(self):
-        """A station's desk and connections live, pause and die with its replica node."""
+        """A station's port server and connections live, pause and die with its replica node."""
         for name, machine in self.stations.machines.items():
-            desk = self._processes.get(name)
-            if desk and desk.replica_node is not machine.replica_node:
-                desk = None
+            port_server = self._processes.get(name)
+            if port_server and port_server.replica_node is not machine.replica_node:
+                port_server = None
                 del self._processes[name]
                 self.network.detach(name, quietly=self.stations.random.random() < 0.5)
-            if machine.replica_node and not desk:
+            if machine.replica_node and not port_server:
                 parts = (
                     self._cluster,
                     self.site,
@@ -247,7 +247,7 @@ class World:
                     partial(self._decide, name),
                     self.network,
                 )
-                self._processes[name] = SimulatedDesk(*parts)
+                self._processes[name] = SimulatedPortServer(*parts)
             if machine.replica_node:
                 self.network.endpoints[name].paused = machine.paused
 

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from harness.paper_mesh import ROUND_SLOTS, PaperMesh
 from oddspan.detect.plan import blind
 from oddspan.detect.query import ChannelQuery, Query
-from oddspan.mesh.wire import Finish
+from oddspan.protocol.wire import Finish
 
 EACH = 600
 STEPS = np.rint(np.random.default_rng(0).normal(0, 150, 3 * EACH))

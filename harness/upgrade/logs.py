@@ -3,8 +3,8 @@
 import msgspec
 
 from harness.web.fake import FakeBackend, Log
-from oddspan.alarms.views import AlarmViews
 from oddspan.api.times import Times
+from oddspan.history.views import AlarmViews
 from oddspan.site.history import SiteRevision
 from oddspan.site.load import open_files
 

@@ -8,8 +8,8 @@ from harness.sites import edit_site
 from harness.web.fake import decide
 from harness.web.helpers import answered, http, small_site
 from oddspan.alarms.notes import Act, encode_note
-from oddspan.alerting import timekeeper
 from oddspan.log.decision import LACKS_REVISION, Withheld, ranges, refused
+from oddspan.paging import timekeeper
 from oddspan.site.load import load_site
 from oddspan.web import service
 

@@ -15,8 +15,8 @@ from harness.web import fake
 from harness.web.browser import CHROMIUM, chromium
 from harness.web.helpers import eventually
 from oddspan.api.watch import StatusWatch
+from oddspan.protocol.health import Gauge
 from oddspan.site.load import load_site
-from oddspan.telemetry.health import Gauge
 
 SENSORS = 40
 ALARM_ROUNDS = 3

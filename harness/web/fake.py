@@ -22,7 +22,6 @@ from msgspec.structs import replace
 
 from harness.sites import edit_site
 from oddspan.alarms.findings import Started, as_notes, decoded
-from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.notes import Action
 from oddspan.alarms.stretches import without
 from oddspan.api.backend import Conflict, WebOptions
@@ -33,7 +32,9 @@ from oddspan.detect import exact
 from oddspan.detect.exact import StepOutlier
 from oddspan.detect.query import ChannelQuery
 from oddspan.errors import UserError
+from oddspan.history.index import AlarmIndex
 from oddspan.launch.ports import Ports
+from oddspan.legacy.convert import LogConversion
 from oddspan.log.decision import (
     Band,
     ChannelVerdict,
@@ -49,7 +50,6 @@ from oddspan.log.notes import Barred
 from oddspan.log.record import LogHead
 from oddspan.log.revisions import notes_of
 from oddspan.log.values import Value, encode_values
-from oddspan.migration.convert import LogConversion
 from oddspan.site.history import History
 from oddspan.site.load import load_site
 from oddspan.station.services import run_services

@@ -51,8 +51,8 @@ def with_sensor(name, channel="strain"):
 
 def bridge(folder, spans):
     """A generated site of 6,000 sensors a span."""
+    from oddspan.settings.schema import Bridge
     from oddspan.site.bridge.write import write_generated
-    from oddspan.site.settings import Bridge
 
     write_generated(folder / "bridge", Bridge(spans=spans))
     return load_site(folder / "bridge")

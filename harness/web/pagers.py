@@ -13,9 +13,9 @@ import pytest
 
 from harness.web.helpers import eventually, http
 from harness.web.receiver import changes, receiving
-from oddspan.alerting import alertmanager, indexer, webhook
 from oddspan.api.watch import StatusWatch
 from oddspan.launch.ports import Ports
+from oddspan.paging import alertmanager, indexer, webhook
 
 ALERTMANAGER = shutil.which("prometheus-alertmanager") or shutil.which("alertmanager")
 

@@ -7,7 +7,7 @@ from http.server import BaseHTTPRequestHandler, HTTPServer
 
 import pytest
 
-from oddspan.alerting import webhook
+from oddspan.paging import webhook
 
 
 @contextmanager

@@ -21,7 +21,7 @@ row that is still unclear is refused, if its round depends on it. That refusal i
 
 ## Test
 
-`tests/site/formats/test_misreading.py`, and `test_round_trip.py`.
+`tests/readings/test_misreading.py`, and `test_round_trip.py`.
 
 ## Attempts that failed
 

@@ -12,6 +12,6 @@ sends its branch to rest.
 
 **Cost.** A sensor without a parent complains every 16 rounds, where it did in its 8th, 40th and 160th.
 
-**Test.** `test_a_branch_with_no_way_out_goes_to_rest_and_so_looks_for_hails`.
+**Test.** `test_a_branch_with_no_way_out_goes_to_rest_and_so_looks_for_invites`.
 
 **What failed.** With the old, rare complaints, a sensor whose note had ended at a resting neighbour had none to find, and its branch stayed awake.

@@ -8,4 +8,4 @@
 
 **Fix.** A host's report goes when its connection does.
 
-**Test.** `tests/station/test_desk.py`.
+**Test.** `tests/station/test_port_server.py`.

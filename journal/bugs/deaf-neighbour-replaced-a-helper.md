@@ -10,4 +10,4 @@
 
 **Cost.** None is known.
 
-**Test.** `test_a_hail_over_a_link_that_takes_no_cargo_does_not_replace_a_helper_that_does`.
+**Test.** `test_an_invite_over_a_link_that_takes_no_cargo_does_not_replace_a_helper_that_does`.

@@ -9,4 +9,4 @@ At the start it dropped those routes, and went on owing them.
 
 **Fix.** It drops the debt with the routes. That costs nothing.
 
-**Test.** `test_a_deputy_owes_no_routes_to_a_ward_that_it_has_handed_back`.
+**Test.** `test_a_deputy_owes_no_routes_to_an_adopted_mesh_that_it_has_handed_back`.

@@ -1,6 +1,6 @@
 # A deputy's plan never reached the far end of its ward
 
-**Found by** `test_a_distant_deputy_serves_all_of_its_ward_within_eight_rounds`.
+**Found by** `test_a_distant_deputy_serves_all_of_its_adopted_mesh_within_eight_rounds`.
 
 **How it showed.** After the graft, 60 to 430 of a ward's 950 sensors stayed missing for up to 15 rounds, although all their reports arrived.
 

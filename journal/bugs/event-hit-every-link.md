@@ -19,7 +19,7 @@ action does not use, are noted.
 
 ## Test
 
-`tests/site/formats/test_misreading.py`: `test_an_events_unread_columns_are_refused_or_noted`.
+`tests/readings/test_misreading.py`: `test_an_events_unread_columns_are_refused_or_noted`.
 
 ## Attempts that failed
 

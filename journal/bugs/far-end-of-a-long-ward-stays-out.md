@@ -17,6 +17,6 @@ With the far end cut off for 28 rounds, three of six seeds then still lacked all
 
 **Cost.** In such a round the deputy sends no other parcels. That includes a ward of which a part is dead, where the last live sensor on the way also sends a hail in most rounds.
 
-**Tests.** `test_the_far_end_of_a_long_ward_is_served_though_a_new_plan_comes_during_the_takeover` and `test_the_far_end_of_a_long_ward_is_served_though_it_was_cut_off_during_the_takeover`.
+**Tests.** `test_the_far_end_of_a_long_adopted_mesh_is_served_though_a_new_plan_comes_during_the_takeover` and `test_the_far_end_of_a_long_adopted_mesh_is_served_though_it_was_cut_off_during_the_takeover`.
 
 **An attempt that failed.** Rushing only the mends of the missing left two of the six out, as their new parents lacked mends too.

@@ -10,6 +10,6 @@ failed one. Over 30 rounds were then saved as `refused`.
 **Fix and cost.** A peer that is not running when it connects, and lacks borrowed revisions, is given them before it is started. One that forgets them
 while it is connected still ends the loan. After a restore, such a station can so hand a lost revision to a restarted peer once, until the leader takes it back.
 
-**Test.** `test_a_lender_that_has_restarted_gets_the_borrowed_revision_back`, and the next.
+**Test.** `test_a_source_that_has_restarted_gets_the_borrowed_revision_back`, and the next.
 
 **Attempts that failed.** None.

@@ -8,4 +8,4 @@
 
 **Fix.** A zone that follows another settles nothing. Where a clear heading does overrule `time_zone`, that is noted.
 
-**Test.** `tests/site/formats/test_doubts.py`.
+**Test.** `tests/readings/test_doubts.py`.

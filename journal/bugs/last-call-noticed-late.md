@@ -8,4 +8,4 @@ while no gateway was up. So a wait for a repair, due to end at 29.4 s, could las
 
 **Fix.** Hosts are also told the last call of a round that still waits. It costs one report each in such a round.
 
-**Test.** `test_hosts_report_at_the_last_call_of_a_round_that_still_waits` in `tests/station/test_desk.py`.
+**Test.** `test_hosts_report_at_the_last_call_of_a_round_that_still_waits` in `tests/station/test_port_server.py`.

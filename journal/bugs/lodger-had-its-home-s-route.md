@@ -11,7 +11,7 @@ own gateway went on offering.
 
 **Cost.** A question about one mesh also reads its neighbours' deposits.
 
-**Test.** `test_a_lodgers_route_leads_to_the_gateway_that_serves_it`.
+**Test.** `test_a_foreign_sensors_route_leads_to_the_gateway_that_serves_it`.
 
 **Attempts that failed.** None.
 

@@ -12,4 +12,4 @@ rounds move only to save half of the records that would be passed over. The cost
 empty. Runs of two were tried first, and took heavy jitter for a change of rate in 53 of 6,000 random files. A tenth
 of the readings was tried next: two fast hours then emptied 94% of a week's rounds.
 
-**Test.** `tests/site/formats/test_doubts.py`.
+**Test.** `tests/readings/test_doubts.py`.

@@ -21,7 +21,7 @@ not. The cost: a true -999 that has no value near it needs `missing = []`.
 
 ## Test
 
-`tests/site/formats/test_misreading.py`, the three tests of markers.
+`tests/readings/test_misreading.py`, the three tests of markers.
 
 ## Attempts that failed
 

@@ -10,7 +10,7 @@
 
 **Cost.** About 2 bytes of disk for each row, 20 ms of CPU to write a sheaf, and 0.15 ms for each sheaf that a sensor's history reaches back into.
 
-**Test.** `tests/alarms/test_sheaves.py`.
+**Test.** `tests/alarms/test_segments.py`.
 
 **Attempts that failed.** SQLite's temporary database would bound all the tables with one argument, but it was given up before, as it checks nothing. Leaving the bodies of events and alarms out, to be read from the log, took 800 events from 256 bytes each only to 164. The rest is the columns and indexes by which they are found.
 

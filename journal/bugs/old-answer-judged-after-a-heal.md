@@ -17,6 +17,6 @@ does when the log says that all its pending rounds are late, and what it decides
 before. A station that takes the lead at the heal may lack the Answers of the round that is under way.
 
 **Test.** `test_a_round_is_not_judged_from_the_answers_of_an_earlier_moment_with_its_number` and the next in `tests/station/test_clocks.py`,
-and `test_what_a_desk_decides_before_it_learns_that_its_numbers_were_given_up_is_late_too`.
+and `test_what_a_port_server_decides_before_it_learns_that_its_numbers_were_given_up_is_late_too`.
 
 **Attempts that failed.** None.

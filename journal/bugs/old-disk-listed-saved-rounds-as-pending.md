@@ -18,7 +18,7 @@ If every gateway has restarted too and forgotten its clock, nothing tells the st
 new readings under used numbers, which end as late records. That is [open](old-disk-and-restarted-hosts.md).
 
 **Test.** `test_on_an_old_disk_it_calls_no_saved_round_pending`, `test_of_rounds_that_may_be_saved_none_is_listed_and_only_verdicts_raise_alarms`,
-and those on `first_new` in `tests/station/test_desk.py`.
+and those on `first_new` in `tests/station/test_port_server.py`.
 
 **Attempts that failed.** None was built. Answering 503 would hide every verdict of a station that restarts alone. Gateways could pass on
 how much is saved, but a station can serve a round and die before it has told them.

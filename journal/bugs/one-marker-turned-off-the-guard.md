@@ -9,4 +9,4 @@
 **Fix.** Only an empty list does, and the advice names all the markers that were found. The cost: beside a list, a true
 -999 that stands apart must be written `-999.0001`.
 
-**Test.** `tests/site/formats/test_doubts.py`.
+**Test.** `tests/readings/test_doubts.py`.

@@ -20,7 +20,7 @@ records passed over, with a note.
 
 ## Test
 
-`tests/site/formats/test_misreading.py`: `test_one_odd_sensor_does_not_set_the_interval`.
+`tests/readings/test_misreading.py`: `test_one_odd_sensor_does_not_set_the_interval`.
 
 ## Attempts that failed
 

@@ -20,7 +20,7 @@ All are read, but for hours and minutes without a day, whose refusal now names t
 
 ## Test
 
-`tests/site/formats/test_misreading.py`, and `test_headings_may_run_over_two_lines`.
+`tests/readings/test_misreading.py`, and `test_headings_may_run_over_two_lines`.
 
 ## Attempts that failed
 

@@ -18,7 +18,7 @@ Only values that can fit count, and a resolution coarser than 0.001 keeps seven 
 
 ## Test
 
-`tests/site/formats/test_misreading.py`: `test_one_wild_value_does_not_coarsen_an_imported_outline`.
+`tests/readings/test_misreading.py`: `test_one_wild_value_does_not_coarsen_an_imported_outline`.
 
 ## Attempts that failed
 

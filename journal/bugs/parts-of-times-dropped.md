@@ -22,7 +22,7 @@ Only a cell that is wholly ISO 8601 goes to `fromisoformat`. Unix time is known 
 
 ## Test
 
-`tests/site/formats/test_misreading.py`.
+`tests/readings/test_misreading.py`.
 
 ## Attempts that failed
 

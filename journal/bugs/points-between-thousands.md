@@ -10,4 +10,4 @@
 **Fix.** It holds for both marks, in the roster by column, and in `import-toa5`. Between commas such a point is only
 noted, as many programs write those very bytes for decimals.
 
-**Test.** `tests/site/formats/test_doubts.py`.
+**Test.** `tests/readings/test_doubts.py`.

@@ -19,4 +19,4 @@ No rule that goes by a relay's share of the shifts can pass both tests of this. 
 wants one that has worked two in three taken at less than that. No further rule was tried. The figure of 1.8 with 24,000 sensors holds a day's projection against the meters of
 596 rounds, about one rotation, so it does not show that a day's life was overstated.
 
-**Test.** `tests/telemetry/test_life.py`, where the overstating is an expected failure.
+**Test.** `tests/protocol/test_life.py`, where the overstating is an expected failure.

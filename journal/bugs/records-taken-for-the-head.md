@@ -23,7 +23,7 @@ first row has only dashes or empty cells needs `first_row`.
 
 ## Test
 
-`tests/site/formats/test_heads.py`.
+`tests/readings/test_heads.py`.
 
 ## Attempts that failed
 

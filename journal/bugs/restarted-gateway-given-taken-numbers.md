@@ -14,4 +14,4 @@ If numbers were given twice all the same, the older readings are kept apart as l
 wait, and only while a station is away.
 
 **Test.** `test_readings_stay_in_order_if_a_restarted_gateway_was_given_numbers_that_were_taken` in
-`tests/log/test_pending_rounds.py`, and two tests of restarted peers in `tests/station/test_desk.py`.
+`tests/log/test_pending_rounds.py`, and two tests of restarted peers in `tests/station/test_port_server.py`.

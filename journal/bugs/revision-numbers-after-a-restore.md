@@ -24,7 +24,7 @@ costs a running host a reboot of its nodes.
 
 ## Test
 
-`tests/port/test_revisions.py`, and `tests/soak/test_upsets.py`, in which the fault simulation restores the stations and
+`tests/protocol/test_revisions.py`, and `tests/soak/test_upsets.py`, in which the fault simulation restores the stations and
 cuts a host off.
 
 ## Attempts that failed

@@ -9,4 +9,4 @@
 
 **Fix.** The sample is spread evenly over the readings, and each member counts for those around it.
 
-**Test.** `tests/site/formats/test_doubts.py`.
+**Test.** `tests/readings/test_doubts.py`.

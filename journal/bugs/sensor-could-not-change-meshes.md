@@ -12,6 +12,6 @@ the sensor is covered. Its own gateway keeps offering it a route, but no fallbac
 
 **Cost.** Taking sensors in, and letting them go, each cost the host a schedule. In a chain, the sensors were all covered 30 to 80 rounds after their links died.
 
-**Tests.** `tests/mesh/firmware/test_lodgers.py`, and seed 810620. The fault simulation now ends each seed with a letter to every sensor.
+**Tests.** `tests/mesh/firmware/test_foreign_sensors.py`, and seed 810620. The fault simulation now ends each seed with a letter to every sensor.
 
 **What failed.** At first any guest was taken in after 16 rounds. In a slow hand-back, two gateways then took the same sensors from each other for 50 rounds.

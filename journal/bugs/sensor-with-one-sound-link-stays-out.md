@@ -30,7 +30,7 @@ These are the readings lost on the test's site from round 180 to 239, with the c
 **Cost.** Up to about 230 bytes of each sensor's flash. No sensor searched in 400 rounds of `traffic`.
 A neighbour beyond those 32, or one that a revision has added or given another rank, is tried only once it has hailed the sensor.
 
-**Tests.** `test_sensors_that_only_one_neighbour_still_hears_are_back_within_an_hour` and `test_a_sensor_that_was_hailed_in_vain_tries_every_way_and_leaves_a_lifeline_that_fails`.
+**Tests.** `test_sensors_that_only_one_neighbour_still_hears_are_back_within_an_hour` and `test_a_sensor_that_was_invited_in_vain_tries_every_way_and_leaves_a_lifeline_that_fails`.
 
 **Attempts that failed.** All are in `sensor.py`.
 

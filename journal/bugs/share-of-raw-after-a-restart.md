@@ -11,4 +11,4 @@ each revision of the survey.
 **Fix.** They leave out the same 20 rounds as the record of charges, and outlast a revision. So the figure is absent for
 20 rounds after a restart.
 
-**Test.** `tests/telemetry/test_health.py`.
+**Test.** `tests/protocol/test_health.py`.

@@ -10,4 +10,4 @@ note.
 **Fix.** A row is cut only if neither neighbour ends in the same column. The cost: two cuts in a row at one column are
 read, with a note.
 
-**Test.** `tests/site/formats/test_doubts.py`.
+**Test.** `tests/readings/test_doubts.py`.

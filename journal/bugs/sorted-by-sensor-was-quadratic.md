@@ -19,7 +19,7 @@ bytes a reading in TMPDIR.
 
 ## Test
 
-`tests/site/formats/test_growth.py`.
+`tests/readings/test_growth.py`.
 
 ## Attempts that failed
 

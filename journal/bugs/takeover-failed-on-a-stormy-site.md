@@ -40,7 +40,7 @@ With the mesh's other fixes up to 979f24e4, it has 0.950 and 19.9%.
 A sensor at rest scans four lanes for hails in each round. So the hail for a deputy's parcel now names the next three sensors on its way, and each of them hails in a later lane of the same round.
 That costs up to twelve more bytes in each of those beacons, and the named sensors a train each.
 
-`test_a_ward_is_served_within_eight_rounds_once_its_delayed_graft_can_reach_it` cuts the links between two meshes on a strip of 300 for ten rounds. On six strips, these rounds then passed until the ward was nearly whole.
+`test_an_adopted_mesh_is_served_within_eight_rounds_once_its_delayed_graft_can_reach_it` cuts the links between two meshes on a strip of 300 for ten rounds. On six strips, these rounds then passed until the ward was nearly whole.
 
 | | 0 | 1 | 2 | 3 | 4 | 5 |
 |---|---|---|---|---|---|---|

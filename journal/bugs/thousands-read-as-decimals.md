@@ -18,7 +18,7 @@ In readings, an unproved comma beside a whole number of three digits is refused.
 
 ## Test
 
-`tests/site/formats/test_misreading.py`: `test_a_comma_that_may_mark_thousands_is_never_taken_for_decimal_in_silence`.
+`tests/readings/test_misreading.py`: `test_a_comma_that_may_mark_thousands_is_never_taken_for_decimal_in_silence`.
 
 ## Attempts that failed
 

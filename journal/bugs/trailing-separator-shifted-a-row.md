@@ -9,4 +9,4 @@
 **Fix.** A number after the last heading is refused, and text there is noted. The cost: such a column of numbers needs
 a heading.
 
-**Test.** `tests/site/formats/test_doubts.py`.
+**Test.** `tests/readings/test_doubts.py`.

@@ -2,7 +2,7 @@
 
 **Found by** CI.
 
-**How it showed.** The last two tests of `tests/site/test_tune.py` failed with an `IndexError`. With
+**How it showed.** The last two tests of `tests/tuning/test_tune.py` failed with an `IndexError`. With
 `benchmarks/alternatives/unreleased-alarms-and-planned-mesh.patch` (commit 91df9bd has it) applied to aa77a72, they fail every time, also alone. It was no race.
 
 **Cause.** `alarms/rehearsal.py` gave the rules decisions with one channel's verdict, whatever the site's channels. The released rules

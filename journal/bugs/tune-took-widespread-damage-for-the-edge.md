@@ -9,7 +9,7 @@
 **Fix and cost.** If up to a fifth stand 3.5 times as high as the edge below them, that lower edge counts. The suggestions for
 `steady`, `drift` and the built-in bridge are unchanged.
 
-**Test.** `test_damage_that_many_have_from_the_start_is_not_taken_for_the_healthy_edge` in `tests/site/test_tune.py`.
+**Test.** `test_damage_that_many_have_from_the_start_is_not_taken_for_the_healthy_edge` in `tests/tuning/test_tune.py`.
 
 **Still open, and beyond any fix.** Slight damage that was there from the start reads like the far end of a healthy tail:
 `test_slight_damage_from_the_start_is_named`. Its gauge reads -340 in every round. A healthy gauge that rests at -340 gives the same file,

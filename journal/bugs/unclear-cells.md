@@ -22,7 +22,7 @@ falls from 998 to 1.002, a reading of 999, -9999 among -9950 and -10020, and a s
 would refuse ordinary files. The marks between thousands, 9999 and -9999 are still open, each with a test that is expected to fail.
 The other two are among the README's limits.
 
-**Test.** `tests/site/formats/test_unclear.py`, and the last three in `test_doubts.py`.
+**Test.** `tests/readings/test_unclear.py`, and the last three in `test_doubts.py`.
 
 **Attempts that failed.** Refusing a lone 9999 stopped sites that 0.2.0 played, as a converter at its limit reads all nines. It is
 only noted again.

@@ -9,4 +9,4 @@ would then have been judged under the revision before.
 
 **Fix.** It does so only if its last read succeeded. It costs nothing.
 
-**Test.** `test_a_leader_that_cannot_read_its_latest_revision_takes_nothing_away` in `tests/port/test_revisions.py`.
+**Test.** `test_a_leader_that_cannot_read_its_latest_revision_takes_nothing_away` in `tests/protocol/test_revisions.py`.

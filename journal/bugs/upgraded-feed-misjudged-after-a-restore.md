@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_a_restore_finds_the_zeros_of_the_eras_that_a_spool_has_learnt_from_the_log`.
+**Test.** `test_a_restore_finds_the_zeros_of_the_revision_intervals_that_a_spool_has_learnt_from_the_log`.

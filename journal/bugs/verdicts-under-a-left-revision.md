@@ -18,7 +18,7 @@ would then be refused, where those under the backup's are saved. So the restart 
 holds only outliers, so it cannot be judged again under other zeros or thresholds. Saving it as it is would take the log back a revision, which
 is promised never to happen. So one of three promises must break.
 
-**Test.** The restart: `test_a_lone_stations_rounds_are_saved_with_their_verdicts_once_the_others_are_back` and `tests/port/test_kept_revisions.py`. The partition:
+**Test.** The restart: `test_a_lone_stations_rounds_are_saved_with_their_verdicts_once_the_others_are_back` and `tests/protocol/test_kept_revisions.py`. The partition:
 `test_it_is_saved_as_nothing_worse`, a known issue, and `test_a_verdict_under_a_revision_that_the_log_has_left_is_kept_apart`.
 
 **Closed** by [names and numbers](../round-numbers.md). Such a verdict is saved whole as late, perhaps beside a `refused` round, which is a stated limit.

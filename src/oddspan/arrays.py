@@ -40,7 +40,7 @@ def verdict(
     import numpy as np
 
     from oddspan.detect import exact
-    from oddspan.site.values import to_steps
+    from oddspan.settings.values import to_steps
 
     try:
         given: Any = np.ma.asarray(values)

@@ -16,22 +16,22 @@ from msgspec import structs
 from oddspan.detect.query import Query
 from oddspan.detect.summary import encode_summary, summarize
 from oddspan.errors import UserError
-from oddspan.mesh.wire import Answer, Ask, Finish, roll_of
 from oddspan.net.config import load_cluster
 from oddspan.net.transport import Handler, stretch
-from oddspan.port.client import PortClient
-from oddspan.port.kept import KeptGauges, KeptNames, KeptRevisions
-from oddspan.port.messages import LEAD_ROUNDS, REPORT_S, GatewayToStation, Saved, StationToGateway
-from oddspan.port.revisions import lent
-from oddspan.port.uplink import Uplink
+from oddspan.net.uplink import Uplink
+from oddspan.protocol.client import PortClient
+from oddspan.protocol.kept import KeptGauges, KeptNames, KeptRevisions
+from oddspan.protocol.messages import LEAD_ROUNDS, REPORT_S, GatewayToStation, Saved, StationToGateway
+from oddspan.protocol.revisions import lent
+from oddspan.protocol.wire import Answer, Ask, Finish, roll_of
+from oddspan.readings.temperatures import plausible
 from oddspan.runtime.steady import steady_s
+from oddspan.settings.schema import SLOTS_PER_SECOND
+from oddspan.settings.values import baselines, in_range, to_steps
 from oddspan.site.due import slow_stretches
 from oddspan.site.history import SiteRevision
 from oddspan.site.load import load_site
 from oddspan.site.model import Site
-from oddspan.site.settings import SLOTS_PER_SECOND
-from oddspan.site.temperatures import plausible
-from oddspan.site.values import baselines, in_range, to_steps
 from oddspan.site.wired import Reports, WiredSensors
 
 __all__ = ["Answer", "Ask", "Finish", "Port", "roll_of", "steady_s"]

@@ -15,11 +15,11 @@ from harness.web.alarms import busy_log
 from harness.web.fake import FakeBackend, Log, indexed, save_findings, served
 from harness.web.helpers import answered, eventually, http, small_site
 from harness.web.receiver import changes, handled, receiving
-from oddspan.alarms import snapshot
-from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.notes import Act, Delivered, encode_note
-from oddspan.alarms.snapshot import Untrusted
-from oddspan.alerting import indexer
+from oddspan.history import snapshot
+from oddspan.history.index import AlarmIndex
+from oddspan.history.snapshot import Untrusted
+from oddspan.paging import indexer
 
 PAGE_BYTES = 4096
 PATHS = [

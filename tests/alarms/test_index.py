@@ -12,11 +12,11 @@ import pytest
 from harness.web.alarms import ALARM, busy_log, mend, post, states
 from harness.web.fake import Log, indexed, served, slight
 from harness.web.helpers import answered, eventually, get, http, small_site
-from oddspan.alarms.histories import VALUE_BLOCK, Histories
 from oddspan.alarms.notes import Act, encode_note
-from oddspan.alerting import indexer
 from oddspan.api.models import ActionKind
+from oddspan.history.histories import VALUE_BLOCK, Histories
 from oddspan.log.values import Value
+from oddspan.paging import indexer
 from oddspan.web import service
 
 

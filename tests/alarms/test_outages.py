@@ -17,12 +17,12 @@ from harness.web import pagers
 from harness.web.alarms import ALARM, post
 from harness.web.fake import START, Cluster, FakeBackend, decide, served
 from harness.web.helpers import answered, eventually, get, small_site
-from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.panel import Panel
-from oddspan.alerting import alertmanager, indexer, receiver, stalls
-from oddspan.alerting import pager as paging
 from oddspan.api.backend import LateVerdict
-from oddspan.mesh.battery import LOW_PARTS
+from oddspan.history.index import AlarmIndex
+from oddspan.paging import alertmanager, indexer, receiver, stalls
+from oddspan.paging import pager as paging
+from oddspan.protocol.battery import LOW_PARTS
 
 pager, impatient = pagers.pager, pagers.impatient
 pytestmark = pytest.mark.usefixtures("impatient")

@@ -6,12 +6,12 @@ from msgspec.structs import replace
 from harness.sites import random_site
 from harness.web.fake import START, Log, decide, decide_exactly, save_findings
 from harness.web.helpers import small_site
-from oddspan.alarms import index
 from oddspan.alarms.findings import Findings, LogPosition, as_notes
 from oddspan.alarms.latch import UNHEEDED, Latch
 from oddspan.alarms.notes import Act, Pin, encode_note
 from oddspan.alarms.panel import Panel
 from oddspan.alarms.rules import Tracker
+from oddspan.history import index
 
 SENSORS = 20
 CHANNELS = {"outlier": {"k": 3, "threshold": 60}, "limit": {"high": 90}}

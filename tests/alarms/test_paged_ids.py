@@ -13,7 +13,7 @@ from oddspan.alarms.events import AlarmId, Rise, Shelf, StoredReading
 from oddspan.alarms.findings import Paged
 from oddspan.alarms.notes import Act, encode_note
 from oddspan.alarms.panel import Panel
-from oddspan.alerting.early import EarlyPage, EarlyPages
+from oddspan.paging.early import EarlyPage, EarlyPages
 
 SENSORS = 20
 

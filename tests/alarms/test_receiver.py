@@ -15,9 +15,9 @@ from harness.web import pagers
 from harness.web.fake import served
 from harness.web.helpers import eventually, get, self_signed, small_site
 from harness.web.receiver import changes, receiving
-from oddspan.alerting import webhook
-from oddspan.alerting.receiver import LONGEST_WAIT_S, Receiver, Undelivered
 from oddspan.net.outbound import route_to
+from oddspan.paging import webhook
+from oddspan.paging.receiver import LONGEST_WAIT_S, Receiver, Undelivered
 from oddspan.results import Results
 
 pager, impatient = pagers.pager, pagers.impatient
@@ -93,7 +93,7 @@ def test_a_receiver_and_a_station_on_loopback_are_reached_whatever_the_environme
 def test_a_leader_that_cannot_tell_that_rounds_have_stopped_gives_way(
     tmp_path, pager, impatient, monkeypatch
 ):
-    monkeypatch.setattr("oddspan.alerting.stalls.FAILING_S", 0)
+    monkeypatch.setattr("oddspan.paging.stalls.FAILING_S", 0)
     pager.line.cut = True
     with served(small_site(tmp_path), tmp_path, **pager.options()) as cluster:
         cluster.backends[0].stalls = {"rounds": "no running host"}
@@ -106,7 +106,7 @@ def test_missing_certificates_are_logged_and_cost_the_lead_but_not_the_alarms(
     tmp_path, hook, monkeypatch, caplog
 ):
     monkeypatch.setenv("SSL_CERT_FILE", str(tmp_path / "missing.pem"))
-    monkeypatch.setattr("oddspan.alerting.stalls.FAILING_S", 0)
+    monkeypatch.setattr("oddspan.paging.stalls.FAILING_S", 0)
     with served(small_site(tmp_path), tmp_path, webhook=hook.url.replace("http", "https")) as cluster:
         cluster.save(outliers=[4], times=3)
         eventually(lambda: not cluster.backends[0].fit)

@@ -5,9 +5,9 @@ import asyncio
 from harness.web.alarms import history_to_lend, withheld
 from harness.web.fake import FakeBackend, Log, decide
 from harness.web.helpers import small_site
-from oddspan.alarms.views import AlarmViews
-from oddspan.alerting.unsaved import RecentAlarms
 from oddspan.api.times import Times
+from oddspan.history.views import AlarmViews
+from oddspan.paging.unsaved import RecentAlarms
 
 
 def test_a_station_whose_alarms_are_behind_pages_verdicts_under_a_borrowed_revision(tmp_path):

@@ -8,8 +8,8 @@ from harness.web import pagers
 from harness.web.alarms import post, set_clock, states
 from harness.web.fake import START, decide, decide_exactly, served
 from harness.web.helpers import answered, eventually, http, small_site
-from oddspan.alerting import pager as paging
-from oddspan.mesh.battery import LOW_PARTS
+from oddspan.paging import pager as paging
+from oddspan.protocol.battery import LOW_PARTS
 
 pager, impatient = pagers.pager, pagers.impatient
 pytestmark = pytest.mark.usefixtures("impatient")

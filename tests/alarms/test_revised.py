@@ -8,7 +8,7 @@ from harness.sites import edit_site, random_site, with_cells
 from harness.web.fake import decide_exactly, served
 from harness.web.helpers import answered, get, http, small_site, with_sensor, without
 from oddspan.cli.main import app
-from oddspan.mesh.battery import LOW_PARTS
+from oddspan.protocol.battery import LOW_PARTS
 
 ON, OFF, GONE = 3, 10, 10
 MILD = {4: (1000, 50)}

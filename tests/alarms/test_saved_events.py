@@ -11,14 +11,14 @@ import pytest
 from harness.web.alarms import ALARM, busy_log, post, states
 from harness.web.fake import Cluster, FakeBackend, Log, decide, save_findings, served
 from harness.web.helpers import answered, bridge, eventually, get, http, small_site
-from oddspan.alarms import index
 from oddspan.alarms.events import GROUP, AlarmId, Rise
 from oddspan.alarms.findings import Findings, FindingsPart, Paged, as_notes
-from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.panel import Panel
-from oddspan.alerting import indexer
-from oddspan.alerting.early import EarlyPage, EarlyPages
+from oddspan.history import index
+from oddspan.history.index import AlarmIndex
 from oddspan.log.record import MAX_NOTE_BYTES
+from oddspan.paging import indexer
+from oddspan.paging.early import EarlyPage, EarlyPages
 from oddspan.results import Results
 
 

@@ -15,9 +15,9 @@ from harness.web.alarms import ALARM, hourly_site, post, set_clock, states
 from harness.web.fake import START, Log, decide, indexed, served
 from harness.web.helpers import answered, eventually, get, http, small_site
 from oddspan.alarms.notes import ActionStamp, ClockNote, EndWorks, PlanWorks, encode_note
-from oddspan.alerting.timekeeper import STEADY_ROUNDS, RecordsLag
 from oddspan.api.watch import StatusWatch
 from oddspan.log.decision import LACKS_RECORDS, members, ranges
+from oddspan.paging.timekeeper import STEADY_ROUNDS, RecordsLag
 from oddspan.site.load import load_site
 
 DAY = 86_400

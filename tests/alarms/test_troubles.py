@@ -10,13 +10,13 @@ import pytest
 
 from harness.web.fake import FakeBackend, Log, served
 from harness.web.helpers import answered, eventually, http, small_site
-from oddspan.alarms.index import AlarmIndex
-from oddspan.alarms.snapshot import Untrusted
-from oddspan.alerting import indexer
-from oddspan.alerting.stalls import Stalls
 from oddspan.api.backend import WebOptions
 from oddspan.api.watch import StatusWatch
+from oddspan.history.index import AlarmIndex
+from oddspan.history.snapshot import Untrusted
 from oddspan.log.database import DamagedRecordError
+from oddspan.paging import indexer
+from oddspan.paging.stalls import Stalls
 from oddspan.runtime.process import run_process
 from oddspan.station.services import run_services
 from oddspan.web.rendered import RenderedRounds

@@ -14,12 +14,12 @@ from harness.web.fake import Cluster, Log, decide, indexed, served, slight
 from harness.web.helpers import answered, eventually, get, http, small_site, with_sensor
 from harness.web.receiver import changes, handled
 from oddspan.alarms.findings import Started
-from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.notes import Delivered, encode_note
-from oddspan.alerting import deliveries, indexer, stalls, webhook
-from oddspan.alerting.receiver import Receiver
 from oddspan.api.watch import StatusWatch
+from oddspan.history.index import AlarmIndex
 from oddspan.log.decision import LACKS_REVISION, refused
+from oddspan.paging import deliveries, indexer, stalls, webhook
+from oddspan.paging.receiver import Receiver
 
 hook, impatient = receiver.hook, pagers.impatient
 
@@ -645,7 +645,7 @@ def test_a_pause_holds_up_nothing_once_its_delivery_is_through(tmp_path, hook, i
 def test_a_pause_ends_with_its_alarm_though_one_outage_runs_into_the_next(
     tmp_path, hook, impatient, monkeypatch
 ):
-    monkeypatch.setattr("oddspan.alerting.pager.Pager.is_troubled", True)
+    monkeypatch.setattr("oddspan.paging.pager.Pager.is_troubled", True)
     test_a_pause_holds_up_nothing_once_its_delivery_is_through(tmp_path, hook, impatient, "unsaved_raised")
 
 

@@ -11,7 +11,7 @@ from harness.web.fake import START, served
 from oddspan import Remote
 from oddspan.alarms.judge import ChargeReport
 from oddspan.diagnostics.batteries import drain_of
-from oddspan.mesh.battery import LOW_PARTS, code_of, parts_of, report_step_uc, spent_of
+from oddspan.protocol.battery import LOW_PARTS, code_of, parts_of, report_step_uc, spent_of
 
 CAPACITY_UC, DAY = 7.2e9, 2880
 

@@ -7,7 +7,7 @@ from harness.web.fake import served
 from harness.web.helpers import http
 
 
-def test_a_lodgers_route_leads_to_the_gateway_that_serves_it(tmp_path):
+def test_a_foreign_sensors_route_leads_to_the_gateway_that_serves_it(tmp_path):
     site = random_site(tmp_path / "site", "chain", 60, gateways=2, degree=6, rounds=150)
     assert site.members(0).tolist() == list(range(15))
     a, b, _ = site.links(range(9, 15))

@@ -15,7 +15,7 @@ from harness.web.fake import served
 from harness.web.helpers import answered, http, small_site
 from oddspan import Remote, Results, UserError
 from oddspan.log.values import values_of
-from oddspan.mesh.wire import Answer
+from oddspan.protocol.wire import Answer
 from oddspan.sim.local import play
 from oddspan.site.history import History
 from oddspan.site.load import load_site

@@ -32,12 +32,12 @@ from oddspan.detect.query import Lane, Query
 from oddspan.gateway import Ask, Port
 from oddspan.launch.ports import Ports
 from oddspan.log.decision import ranges
-from oddspan.mesh.wire import Finish
 from oddspan.net.config import load_cluster
 from oddspan.net.transport import Endpoint, Handler
-from oddspan.port.messages import GatewayToStation, StationToGateway
+from oddspan.protocol.messages import GatewayToStation, StationToGateway
+from oddspan.protocol.wire import Finish
 from oddspan.site.load import load_site
-from oddspan.station.desk import Desk
+from oddspan.station.port_server import PortServer
 
 cluster = wired_example.cluster
 
@@ -57,7 +57,7 @@ def test_lines_on_standard_input_become_saved_verdicts_also_after_the_gateway_re
 
     output = processes.log.read_text()
     assert "left out 'H9'" in output and "left out 'H1,strong," in output
-    assert "oddspan.station.desk" in output and "oddspan.sim" not in output
+    assert "oddspan.station.port_server" in output and "oddspan.sim" not in output
 
 
 def judged_by_a_station_that_is_then_paused(processes, cluster):
@@ -175,21 +175,21 @@ def test_readings_that_were_taken_under_a_replaced_site_do_not_count(cluster):
     port._receive("a", StationToGateway(term=3, clock=0))
     round = asyncio.run(anext(port.rounds()))
     edit_site(site, site, sensors=with_cells("zero", H4=-200))
-    desk = Desk(load_cluster(cluster), load_site(site, need_readings=False, live=True))
-    desk.lead(3, round)
+    port_server = PortServer(load_cluster(cluster), load_site(site, need_readings=False, live=True))
+    port_server.lead(3, round)
 
     readings, ask, decisions = {"H1": 600, "H2": 600, "H3": 600, "H4": 400}, None, []
     for _ in range(5):
         port.tell(port.answer(round, readings, ask))
         while reports:
-            desk.receive(0, reports.pop(0), 0)
-        replies, decided = desk.drain(0)
+            port_server.receive(0, reports.pop(0), 0)
+        replies, decided = port_server.drain(0)
         decisions += decided
         for _, reply in replies:
             port._receive("a", reply)
             ask = next((word for _, _, word in reply.words if isinstance(word, Ask)), ask)
-    desk.receive(0, GatewayToStation(port.site.round_slots), 2)
-    assert [each.status for each in decisions + desk.drain(2)[1]] == ["refused"]
+    port_server.receive(0, GatewayToStation(port.site.round_slots), 2)
+    assert [each.status for each in decisions + port_server.drain(2)[1]] == ["refused"]
 
 
 def test_a_sensor_that_two_gateways_hear_counts_once_and_old_readings_in_the_site_are_ignored(

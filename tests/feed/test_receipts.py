@@ -21,8 +21,8 @@ from oddspan.feed.spool import FILE, FeedSpool
 from oddspan.log.decision import Decision, refused
 from oddspan.log.late import verdict_digest
 from oddspan.log.tools import backup, prepare_replacement
-from oddspan.port.fed import Fed, FedVerdict
-from oddspan.port.messages import Notice, StationToGateway
+from oddspan.protocol.fed import Fed, FedVerdict
+from oddspan.protocol.messages import Notice, StationToGateway
 from oddspan.site.history import History
 from oddspan.station.intake import Intake
 

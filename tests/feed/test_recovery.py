@@ -106,7 +106,7 @@ def test_a_spool_that_never_knew_its_rounds_revisions_learns_them_from_the_log(b
         saved(bench)
         bench.revise(wired_site(tmp_path / f"revised-{half}", columns={"zero": 200 + half}))
     with bench.spool.transaction():
-        bench.spool.state.eras, bench.spool.state.reached = [], 0  # As 0.4.0 leaves them.
+        bench.spool.state.revision_intervals, bench.spool.state.reached = [], 0  # As 0.4.0 leaves them.
     bench.restart()
     append(path.with_name("south.csv"), long(logger, [0, 39], range(4, 8)) + long(logger, [40]))
     bench.answers = False
@@ -477,7 +477,7 @@ def test_a_backlog_does_not_call_a_retired_sensor_unreached(between_batches, pat
 def test_a_revision_does_not_reach_back_in_a_spool_that_never_knew_any(between_batches, path, tmp_path):
     bench, logger = between_batches
     with bench.spool.transaction():
-        bench.spool.state.eras, bench.spool.state.reached = [], 0  # As 0.4.0 leaves them.
+        bench.spool.state.revision_intervals, bench.spool.state.reached = [], 0  # As 0.4.0 leaves them.
     bench.revise(wired_site(tmp_path / "revised", columns={"zero": 200}), dated=True)
     bench.restart()
     append(path, logger.lines([1, 2]))

@@ -9,8 +9,8 @@ from harness.feeds import THRESHOLD, K, append, readings, wired_site
 from oddspan.alarms.panel import Panel
 from oddspan.feed import cells
 from oddspan.feed.judge import CentralJudge
-from oddspan.port.messages import StationToGateway
-from oddspan.port.names import follows
+from oddspan.protocol.messages import StationToGateway
+from oddspan.protocol.names import follows
 
 LONG = "time,sensor,value\n"
 

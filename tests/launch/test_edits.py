@@ -13,7 +13,7 @@ from harness.launches import grown, rounds_under
 from harness.processes import assert_exact, assert_refused, kill, oddspan, until
 from harness.sites import edit_site, random_readings, random_site, with_cells, write_site
 from oddspan.net.config import Cluster, Hosts, Station
-from oddspan.port.messages import Notice, StationToGateway
+from oddspan.protocol.messages import Notice, StationToGateway
 from oddspan.sim import installer
 from oddspan.sim.host.paced import PacedHost
 from oddspan.site.history import SiteRevision

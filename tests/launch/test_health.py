@@ -3,9 +3,9 @@
 import pytest
 
 from harness.processes import gone, until
+from oddspan.settings.schema import Bridge
 from oddspan.site.bridge.write import write_generated
 from oddspan.site.load import load_site
-from oddspan.site.settings import Bridge
 
 
 def test_a_restart_leaves_the_projected_life_as_it_was(tmp_path, processes):

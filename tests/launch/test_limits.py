@@ -15,8 +15,8 @@ import msgspec
 import pytest
 
 from harness.processes import ODDSPAN, Processes, children_of, until
+from oddspan.settings.schema import Bridge
 from oddspan.site.bridge.write import write_generated
-from oddspan.site.settings import Bridge
 
 CAP_BYTES = 2**30
 JSON = {"Content-Type": "application/json"}

@@ -20,8 +20,8 @@ from oddspan.log.store import Store, Write
 from oddspan.log.tools import backup
 from oddspan.net.config import load_cluster
 from oddspan.net.transport import Endpoint, Handler
-from oddspan.port.messages import GatewayToStation, Notice, StationToGateway
-from oddspan.port.revisions import RevisionPull
+from oddspan.protocol.messages import GatewayToStation, Notice, StationToGateway
+from oddspan.protocol.revisions import RevisionPull
 from oddspan.results import Results
 from oddspan.site.history import History
 from oddspan.site.load import load_site

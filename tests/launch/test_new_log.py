@@ -11,7 +11,7 @@ from harness.sites import random_site
 from oddspan.gateway import Port
 from oddspan.net.config import load_cluster
 from oddspan.net.transport import Endpoint, Handler
-from oddspan.port.messages import GatewayToStation, StationToGateway
+from oddspan.protocol.messages import GatewayToStation, StationToGateway
 
 
 @pytest.mark.parametrize("host", ["keeps running", "restarts"])

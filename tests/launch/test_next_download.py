@@ -22,7 +22,7 @@ from oddspan.launch.up import UpOptions, serving
 from oddspan.log.reader import StoreReader
 from oddspan.log.revisions import read_history
 from oddspan.net.config import load_cluster
-from oddspan.port.downloads import Stated
+from oddspan.protocol.downloads import Stated
 from oddspan.sim.host.checkpoint import Checkpoints
 from oddspan.site.history import History
 from oddspan.site.load import load_site

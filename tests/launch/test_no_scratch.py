@@ -8,7 +8,7 @@ from harness.launches import grown, rounds_under
 from harness.log.stores import no_file_may_grow
 from harness.processes import assert_exact, gone, oddspan, until
 from harness.sites import random_site
-from oddspan.site.formats import cache
+from oddspan.readings import cache
 from oddspan.site.load import load_site
 
 
@@ -21,7 +21,7 @@ def test_stations_take_a_revision_without_scratch_files_and_a_host_waits_for_roo
     # A process settles on its scratch folder for good at the first use, and a test cannot fill a disk.
     (tmp_path / "sitecustomize.py").write_text(
         f"import tempfile\ntempfile.tempdir = {str(scratch)!r}\n"
-        "from oddspan.site.formats import cache\ncache.IN_MEMORY_BYTES = 1  # as for large tables\n"
+        "from oddspan.readings import cache\ncache.IN_MEMORY_BYTES = 1  # as for large tables\n"
     )
     with monkeypatch.context() as patch:
         patch.setenv("PYTHONPATH", str(tmp_path), prepend=":")

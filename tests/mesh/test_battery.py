@@ -13,9 +13,9 @@ from harness.scenes import event, played, power, routes_of
 from harness.sites import random_site
 from oddspan.alarms.rules import Tracker
 from oddspan.log.decision import Decision
-from oddspan.mesh.battery import LOW_PARTS, PARTS, Reporter, parts_of, spent_of
 from oddspan.mesh.planner.wear import SHIFT_ROUNDS
-from oddspan.mesh.settings import Settings
+from oddspan.protocol.battery import LOW_PARTS, PARTS, Reporter, parts_of, spent_of
+from oddspan.protocol.settings import Settings
 from oddspan.sim.local import play
 from oddspan.sim.meter import PER_UC, Meters
 from oddspan.site.load import load_site
@@ -138,7 +138,7 @@ def test_a_new_battery_that_came_with_a_reboot_is_told_of_again_after_an_outage(
 
     events = [event(site, changed, 3, "battery_change", sensor) for sensor in sensors]
     events += power(site, sensors, changed, 1, "off") + power(site, sensors, changed, 9, "on")
-    with patch.object(Meters, "__init__", low), patch("oddspan.mesh.battery._TURN_SENSORS", 1):
+    with patch.object(Meters, "__init__", low), patch("oddspan.protocol.battery._TURN_SENSORS", 1):
         told = [each.charges for each in played(site, *events).decisions]
     assert {sensor for sensor, parts in chain(*told[:changed]) if parts >= LOW_PARTS} == {*sensors}
     assert {sensor for sensor, parts in chain(*told[changed:]) if parts < LOW_PARTS} == {*sensors}
@@ -151,7 +151,7 @@ def test_a_new_battery_that_came_with_a_reboot_is_told_of_again_after_an_outage(
 def test_batteries_that_are_changed_long_before_their_first_turns_are_reported(tmp_path, changed):
     site = random_site(tmp_path, "star", 12, rounds=30, loss=0)
     events = [event(site, changed, 9, "battery_change", sensor) for sensor in range(site.sensors)]
-    with patch("oddspan.mesh.battery._TURN_SENSORS", 1):
+    with patch("oddspan.protocol.battery._TURN_SENSORS", 1):
         decisions = played(site, *events).decisions
     assert not any(each.unreached for each in decisions)
     with symptom():

@@ -6,10 +6,10 @@ from harness.known import known_issue, symptom
 from harness.mesh.radio_cost import coverage, share_of_raw
 from harness.scenes import event, played
 from harness.sites import edit_site, random_site
+from oddspan.settings.schema import Bridge
 from oddspan.sim.local import play
 from oddspan.site.bridge.write import write_tables
 from oddspan.site.load import load_site
-from oddspan.site.settings import Bridge
 
 
 @known_issue("weak links that fade need escorts, detours and many tries")

@@ -7,7 +7,7 @@ import pytest
 
 from oddspan.errors import DecodeError
 from oddspan.mesh.collect import values
-from oddspan.mesh.radio import MAX_PAYLOAD
+from oddspan.protocol.radio import MAX_PAYLOAD
 
 EXTREMES = [0, 1, -1, 2**31 - 1, -(2**31)]
 

@@ -9,7 +9,7 @@ from harness.scenes import played
 from harness.sites import random_site
 from harness.workloads import WORKLOADS
 from oddspan.detect.cost import MEAN_BYTE_UC
-from oddspan.telemetry.life import projected_uc
+from oddspan.protocol.life import projected_uc
 
 
 def asked(folder, shape, sensors, channels, rounds, workload="4 modes", seed=0, degree=14):

@@ -17,13 +17,13 @@ from oddspan.mesh.config.layouts import homes_of
 from oddspan.mesh.downlink import Heading
 from oddspan.mesh.install import Kit
 from oddspan.mesh.planner.wear import SHIFT_ROUNDS
-from oddspan.mesh.radio import CHARGE, LISTEN, SAMPLE, SEND
 from oddspan.mesh.timetable import TRAIN_LANES, Timetable
-from oddspan.mesh.updates import Hail, Update
+from oddspan.mesh.updates import Invite, Update
+from oddspan.protocol.radio import CHARGE, LISTEN, SAMPLE, SEND
+from oddspan.settings.schema import Bridge
 from oddspan.sim.local import play
 from oddspan.site.bridge.write import write_generated
 from oddspan.site.load import load_site
-from oddspan.site.settings import Bridge
 from oddspan.site.survey import Extent
 
 
@@ -112,7 +112,7 @@ def test_a_reboot_costs_under_10_000_uc_until_its_first_reading_and_every_sensor
     assert not unreached(result.decisions[-1])
 
 
-COLLISIONS = known_issue("among many reboots, hails collide or run out")
+COLLISIONS = known_issue("among many reboots, invites collide or run out")
 
 
 @pytest.mark.parametrize(
@@ -174,10 +174,10 @@ def test_damaged_frames_crash_no_node(tmp_path, monkeypatch, seed, burst_slots):
     assert len(play(site, protocol, seed).decisions) == rounds
 
 
-def test_a_damaged_lane_puts_no_hail_beyond_its_round():
-    body = Update(hail=Hail(5, period=1, rounds=2, spread=False)).encode(0)
+def test_a_damaged_lane_puts_no_invite_beyond_its_round():
+    body = Update(invite=Invite(5, period=1, rounds=2, spread=False)).encode(0)
     with suppress(DecodeError):
-        assert Update.decode(body, Heading((0, 0), 0), 0).hail.lane < TRAIN_LANES
+        assert Update.decode(body, Heading((0, 0), 0), 0).invite.lane < TRAIN_LANES
 
 
 def test_a_damaged_address_has_no_home(tmp_path):

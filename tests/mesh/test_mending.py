@@ -4,7 +4,7 @@ from harness.known import known_issue, symptom
 from harness.mesh.radio_cost import THREE_YEARS_UC
 from harness.scenes import event, played, power, routes_of, unreached
 from harness.sites import random_site
-from oddspan.telemetry.life import projected_uc
+from oddspan.protocol.life import projected_uc
 
 
 @known_issue("the fallback cannot always carry all of a dead aggregator's cluster")

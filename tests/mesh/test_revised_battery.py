@@ -2,7 +2,7 @@
 
 from harness.scenes import power, unreached
 from harness.sites import edit_site, random_site, with_cells
-from oddspan.mesh.battery import LOW_PARTS
+from oddspan.protocol.battery import LOW_PARTS
 from oddspan.sim.local import play
 from oddspan.site.load import load_site
 

@@ -10,7 +10,7 @@ from harness.patches import rewritten
 from harness.scenes import event, played, power, routes_of, subtree, unreached
 from harness.sites import random_readings, random_site, write_site
 from oddspan.mesh.gateway.contributions import Contributions
-from oddspan.mesh.radio import SCAN_UC
+from oddspan.protocol.radio import SCAN_UC
 from oddspan.sim.local import play
 
 SENSORS = 700

@@ -7,11 +7,11 @@ import pytest
 
 from harness.scenes import event, played, power, routes_of, subtree, unreached
 from harness.sites import random_site
-from oddspan.mesh.wire import Answer
-from oddspan.port.hostlink import Outage
+from oddspan.protocol.hostlink import Outage
+from oddspan.protocol.wire import Answer
+from oddspan.settings.schema import Bridge
 from oddspan.site.bridge.write import write_generated
 from oddspan.site.load import load_site
-from oddspan.site.settings import Bridge
 from oddspan.station.turns import Turns
 
 AWAY_FROM = 3

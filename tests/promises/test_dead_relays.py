@@ -8,9 +8,9 @@ import pytest
 from harness.scenes import event, played, routes_of, subtree, unreached
 from harness.sites import random_readings, random_site, write_site
 from oddspan.detect.plan import Drafter
+from oddspan.settings.schema import Bridge
 from oddspan.site.bridge.write import write_generated
 from oddspan.site.load import load_site
-from oddspan.site.settings import Bridge
 
 ROUND = 3
 EXACT = "complete", "partial"

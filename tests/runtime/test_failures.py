@@ -15,8 +15,8 @@ from harness.web.helpers import eventually, small_site
 from oddspan.api import users
 from oddspan.api.watch import StatusWatch
 from oddspan.log.database import StoreError
+from oddspan.net import uplink
 from oddspan.net.transport import Handler
-from oddspan.port import uplink
 from oddspan.runtime.process import run_process
 from oddspan.runtime.tasks import background
 from oddspan.station.spill import Spilled, SpillFile

@@ -6,7 +6,7 @@ import numpy as np
 
 from harness.sites import write_site
 from oddspan.mesh.config.letters import Calibration
-from oddspan.mesh.radio import SAMPLE
+from oddspan.protocol.radio import SAMPLE
 from oddspan.sim.medium import Medium
 from oddspan.sim.world import build_world
 from oddspan.station.setup import settings_for

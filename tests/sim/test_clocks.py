@@ -7,11 +7,11 @@ import pytest
 
 from harness.rigs import ROUND_SLOTS, STAR, Script, listen, rows_of, run, run_hosts, send, stamped, world_of
 from harness.sites import random_site
-from oddspan.mesh.radio import BROADCAST, CHARGE, SAMPLE, SCAN, TAKE_TIME
+from oddspan.protocol.radio import BROADCAST, CHARGE, SAMPLE, SCAN, TAKE_TIME
+from oddspan.settings.schema import BatterySettings
 from oddspan.sim.meter import Meters
 from oddspan.sim.node import FirmwareError
 from oddspan.sim.world import build_world
-from oddspan.site.settings import BatterySettings
 from oddspan.station.setup import settings_for
 
 TAKE = (TAKE_TIME,)

@@ -3,8 +3,8 @@
 import numpy as np
 
 from harness.sites import random_site, site_with_hubs
+from oddspan.protocol.life import projected_uc
 from oddspan.sim.local import play
-from oddspan.telemetry.life import projected_uc
 
 
 def test_the_projected_life_is_that_of_the_hubs(tmp_path):

@@ -8,15 +8,15 @@ import numpy as np
 import pytest
 
 from harness.rigs import ROUND_SLOTS, STAR, Script, listen, rows_of, run, run_hosts, send, world_of
-from oddspan.mesh.radio import CHARGE, LISTEN, SAMPLE, SCAN, TELL, WAIT
-from oddspan.port.hostlink import Outage
+from oddspan.protocol.hostlink import Outage
+from oddspan.protocol.radio import CHARGE, LISTEN, SAMPLE, SCAN, TELL, WAIT
+from oddspan.settings.schema import BatterySettings
 from oddspan.sim.host.checkpoint import Checkpoint
 from oddspan.sim.links import LossyLinks
 from oddspan.sim.medium import Medium
 from oddspan.sim.meter import Meters
 from oddspan.sim.node import FirmwareError
 from oddspan.site.model import FaultEvent
-from oddspan.site.settings import BatterySettings
 
 SCANNING_MAH = 70 * ROUND_SLOTS / 3.6e6
 """What a round of scanning costs."""

@@ -7,11 +7,11 @@ from harness.mesh.radio_cost import share_of_raw
 from harness.scenes import played
 from harness.sites import random_readings, random_site, write_site
 from oddspan.cli.sites import check
+from oddspan.protocol.life import life_words, projected_uc
 from oddspan.sim import trial as trials
 from oddspan.sim.local import play
 from oddspan.sim.trial import trials_of
 from oddspan.site.load import load_site
-from oddspan.telemetry.life import life_words, projected_uc
 
 
 def trial_of(site):

@@ -3,7 +3,7 @@ from pathlib import Path
 import pytest
 
 from oddspan.errors import UserError
-from oddspan.site.settings_file import parse_settings
+from oddspan.settings.file import parse_settings
 
 
 def channel(settings):

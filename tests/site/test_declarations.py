@@ -6,8 +6,8 @@ import pytest
 
 from harness.feeds import wired_site
 from oddspan.errors import UserError
+from oddspan.settings.file import declaration, parse_settings
 from oddspan.site.history import History
-from oddspan.site.settings_file import declaration, parse_settings
 
 CHANNEL = "[channels.strain]\nresolution = 1\nk = 1\n"
 

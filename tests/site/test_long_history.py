@@ -11,10 +11,10 @@ import pytest
 from numpy.testing import assert_array_equal
 
 from harness.sites import write_site
+from oddspan.readings.table import Table
 from oddspan.sim.local import rare_collections
 from oddspan.site import revised
 from oddspan.site.files import SiteFiles
-from oddspan.site.formats.table import Table
 from oddspan.site.history import History, SiteRevision
 from oddspan.site.tables import TableSite
 from oddspan.web import previews

@@ -11,9 +11,9 @@ from numpy.testing import assert_array_equal
 from harness.sites import edit_site, write_site
 from oddspan.alarms.notes import ActionStamp
 from oddspan.errors import UserError
-from oddspan.migration.works import LegacySchedule
-from oddspan.site import recording
-from oddspan.site.formats.cache import NoScratchError
+from oddspan.legacy.works import LegacySchedule
+from oddspan.readings import recording
+from oddspan.readings.cache import NoScratchError
 from oddspan.site.history import AT_A_START, History, SiteRevision
 from oddspan.site.load import load_site
 

@@ -4,9 +4,9 @@ import tracemalloc
 
 import numpy as np
 
+from oddspan.settings.schema import Bridge
 from oddspan.site.bridge.write import write_generated
 from oddspan.site.load import load_site
-from oddspan.site.settings import Bridge
 from oddspan.site.wired import WiredSensors
 
 

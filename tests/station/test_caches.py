@@ -1,8 +1,8 @@
 import asyncio
 from types import SimpleNamespace
 
-from oddspan.alarms import snapshot
 from oddspan.exceedances import register
+from oddspan.history import snapshot
 from oddspan.station import process
 from oddspan.station.replica_thread import LogExchanged
 from oddspan.web import sensor_values

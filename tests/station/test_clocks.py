@@ -1,22 +1,22 @@
-"""Which clock a desk goes by, and the names that it gives."""
+"""Which clock a port server goes by, and the names that it gives."""
 
 from types import SimpleNamespace
 
 import pytest
 
 from harness.sites import random_site
-from harness.station.port import ROUND, answer, connect, desk_for, report, tell
+from harness.station.port import ROUND, answer, connect, port_server_for, report, tell
 from oddspan.errors import DecodeError
 from oddspan.log.decision import Decision
-from oddspan.mesh.wire import Ask
 from oddspan.net.config import Cluster, Hosts, Station
-from oddspan.port.hostlink import HostToStation, StationToHost
-from oddspan.port.names import FIRST_CLOCK, RoundName
+from oddspan.protocol.hostlink import HostToStation, StationToHost
+from oddspan.protocol.names import FIRST_CLOCK, RoundName
+from oddspan.protocol.wire import Ask
+from oddspan.settings.limits import MAX_ROUNDS
 from oddspan.sim.host.paced import PacedHost
-from oddspan.site.limits import MAX_ROUNDS
 from oddspan.station.clock import GATHER_S, REGATHER_S
-from oddspan.station.desk import Desk
-from oddspan.station.peers import Era
+from oddspan.station.peers import RevisionInterval
+from oddspan.station.port_server import PortServer
 
 DAY_S = 86_400
 
@@ -28,10 +28,12 @@ def site(tmp_path):
 
 @pytest.fixture
 def wired(site):
-    desk = Desk(Cluster("", (Station("a", "127.0.0.1:1"), Station("b", "127.0.0.1:2")), gateways=2), site)
-    desk.era = Era("log", 0, DAY_S)
-    desk.lead(3, 0)
-    return desk
+    port_server = PortServer(
+        Cluster("", (Station("a", "127.0.0.1:1"), Station("b", "127.0.0.1:2")), gateways=2), site
+    )
+    port_server.revision_interval = RevisionInterval("log", 0, DAY_S)
+    port_server.lead(3, 0)
+    return port_server
 
 
 def test_two_programs_on_one_row_make_rounds_while_the_other_row_is_empty(wired):
@@ -42,9 +44,9 @@ def test_two_programs_on_one_row_make_rounds_while_the_other_row_is_empty(wired)
     assert decided
 
 
-def start(desk, now_s):
-    report(desk, 1, now_s, 0, running=False)
-    return report(desk, 0, now_s, 0, running=False)[0]
+def start(port_server, now_s):
+    report(port_server, 1, now_s, 0, running=False)
+    return report(port_server, 0, now_s, 0, running=False)[0]
 
 
 def test_gateways_start_at_the_expected_number_without_a_wait_for_an_absent_station(wired):
@@ -73,7 +75,7 @@ def test_a_gateway_that_restarts_joins_the_running_clock_as_it_stands_now(wired)
 def test_a_verdict_has_what_its_gateways_knew_and_not_what_the_station_knows_by_now(wired):
     for gateway, name in enumerate([RoundName(5, 9), RoundName(6, 2)]):
         report(wired, gateway, 0, 300, clock_id=7, told=[answer(gateway, 0)], after={0: (name,)})
-    wired.era = wired.era._replace(names=(RoundName(5, 20),))
+    wired.revision_interval = wired.revision_interval._replace(names=(RoundName(5, 20),))
     reply, (decision,) = report(wired, 0, 30, ROUND, clock_id=7)
     assert (decision.name, decision.after) == ((7, 0), ((5, 9), (6, 2)))
     assert set(reply.names) == {(5, 20), (7, 0)}
@@ -83,7 +85,7 @@ def test_a_round_without_answers_comes_only_after_what_a_gateway_knew_during_it(
     """Otherwise its refusal could lead the log from a later clock back to the older verdicts of this one."""
     for gateway in 0, 1:
         report(wired, gateway, 0, 0, clock_id=7, known=(RoundName(5, 9),))
-    wired.era = wired.era._replace(names=(RoundName(5, 20),))
+    wired.revision_interval = wired.revision_interval._replace(names=(RoundName(5, 20),))
     (refusal,) = report(wired, 0, 30, ROUND, clock_id=7, known=(RoundName(5, 15),))[1]
     assert (refusal.name, refusal.after) == ((7, 0), ((5, 9),))
 
@@ -97,27 +99,29 @@ def test_the_last_answers_of_a_clock_are_judged_under_its_name(wired):
 
 def test_a_station_whose_clock_has_lost_its_last_gateway_takes_the_commonest(tmp_path):
     cluster = Cluster("", (Station("a", "a:1"), Station("b", "b:1")), gateways=4)
-    desk = Desk(cluster, random_site(tmp_path, "star", 12, gateways=4))
-    told = [report(desk, gateway, 0, 300, clock_id=each)[0] for gateway, each in enumerate([5, 6, 7, 7])]
+    port_server = PortServer(cluster, random_site(tmp_path, "star", 12, gateways=4))
+    told = [
+        report(port_server, gateway, 0, 300, clock_id=each)[0] for gateway, each in enumerate([5, 6, 7, 7])
+    ]
     assert {reply.clock_id for reply in told} == {5}
-    desk.peer_down(0)
-    assert report(desk, 1, 1, 400, clock_id=6)[0].clock_id == 7
+    port_server.peer_down(0)
+    assert report(port_server, 1, 1, 400, clock_id=6)[0].clock_id == 7
 
 
 @pytest.mark.parametrize("flapping", [[1], [1, 2]])
 @pytest.mark.parametrize(("first", "wait_s"), [(5, REGATHER_S), (0, 2 * GATHER_S)])
 def test_gateways_that_return_by_turns_hold_up_no_sound_one(tmp_path, flapping, first, wait_s):
     cluster = Cluster("", (Station("a", "a:1"), Station("b", "b:1")), gateways=3)
-    desk, told = Desk(cluster, random_site(tmp_path, "star", 9, gateways=3)), []
-    desk.lead(3, 0)
-    desk.follow_log(first, first, True)
+    port_server, told = PortServer(cluster, random_site(tmp_path, "star", 9, gateways=3)), []
+    port_server.lead(3, 0)
+    port_server.follow_log(first, first, True)
     for now_s in range(int(wait_s) + 2):
         for gateway in flapping:
             if (now_s + 25 * gateway) % 50 < 10:
-                report(desk, gateway, now_s, 0, running=False)
+                report(port_server, gateway, now_s, 0, running=False)
             else:
-                desk.peer_down(gateway)
-        told.append(report(desk, 0, now_s, 0, running=False)[0].clock)
+                port_server.peer_down(gateway)
+        told.append(report(port_server, 0, now_s, 0, running=False)[0].clock)
     assert first * ROUND in told
 
 
@@ -133,26 +137,26 @@ def test_gateways_that_return_by_turns_hold_up_no_sound_one(tmp_path, flapping, 
     ],
 )
 def test_one_huge_slot_does_not_move_the_clock(site, fields, connected):
-    desk = desk_for(site, 2)
+    port_server = port_server_for(site, 2)
     if connected:
-        connect(desk, 0)
+        connect(port_server, 0)
     with pytest.raises(DecodeError, match="a clock that"):
-        desk.receive(0, HostToStation(**fields), 0)
-    connect(desk, 10)
-    replies, decisions = tell(desk, 0, 1, 300)
-    assert (replies[0].clock, decisions, desk.standstill) == (300, [], None)
+        port_server.receive(0, HostToStation(**fields), 0)
+    connect(port_server, 10)
+    replies, decisions = tell(port_server, 0, 1, 300)
+    assert (replies[0].clock, decisions, port_server.standstill) == (300, [], None)
 
 
 def test_a_leap_that_the_log_s_age_allows_counts_only_on_a_new_connection(site):
-    desk = desk_for(site, 2)
-    desk.era = Era(age_s=DAY_S)
-    connect(desk, 0)
+    port_server = port_server_for(site, 2)
+    port_server.revision_interval = RevisionInterval(age_s=DAY_S)
+    connect(port_server, 0)
     with pytest.raises(DecodeError, match="leaps"):
-        tell(desk, 0, 1, 4000 * ROUND)
+        tell(port_server, 0, 1, 4000 * ROUND)
     for host in 0, 1:
-        desk.peer_down(host)
-    tell(desk, 1, 2, 4000 * ROUND)
-    assert len(tell(desk, 0, 2, 4000 * ROUND)[1]) == 4000
+        port_server.peer_down(host)
+    tell(port_server, 1, 2, 4000 * ROUND)
+    assert len(tell(port_server, 0, 2, 4000 * ROUND)[1]) == 4000
 
 
 def test_a_gateway_that_returns_on_another_clock_is_told_that_of_the_running_ones(wired):
@@ -162,14 +166,14 @@ def test_a_gateway_that_returns_on_another_clock_is_told_that_of_the_running_one
 
 
 def test_a_host_that_returns_ahead_of_the_running_ones_waits_for_them(site):
-    desk = desk_for(site, 2)
-    connect(desk, 0)
-    desk.peer_down(0)
-    replies, decisions = tell(desk, 0, 1, 9 * ROUND + 400, told=[answer(0, 9)])
+    port_server = port_server_for(site, 2)
+    connect(port_server, 0)
+    port_server.peer_down(0)
+    replies, decisions = tell(port_server, 0, 1, 9 * ROUND + 400, told=[answer(0, 9)])
     assert (replies[0].hold, replies[0].clock, decisions) == (True, 0, [])
-    tell(desk, 1, 2, 8 * ROUND + 300)
-    assert tell(desk, 0, 2, 9 * ROUND + 400)[0][0].hold
-    replies, _ = tell(desk, 1, 3, 9 * ROUND + 300, told=[answer(1, 9)])
+    tell(port_server, 1, 2, 8 * ROUND + 300)
+    assert tell(port_server, 0, 2, 9 * ROUND + 400)[0][0].hold
+    replies, _ = tell(port_server, 1, 3, 9 * ROUND + 300, told=[answer(1, 9)])
     assert not replies[0].hold
     assert [word.round for host in (0, 1) for _, _, word in replies[host].words] == [9, 9]
 
@@ -188,7 +192,7 @@ def test_the_clock_of_another_log_counts_for_nothing(wired):
 
 
 def test_real_gateways_go_on_beyond_the_rounds_that_a_site_may_have(wired):
-    wired.era = Era("log", MAX_ROUNDS, DAY_S)
+    wired.revision_interval = RevisionInterval("log", MAX_ROUNDS, DAY_S)
     wired.lead(3, MAX_ROUNDS)
     for gateway in 0, 1:
         report(wired, gateway, 0, MAX_ROUNDS * ROUND, told=[answer(gateway, MAX_ROUNDS)])
@@ -215,12 +219,12 @@ def test_a_station_whose_gateways_were_started_afresh_by_a_leader_forgets_its_cl
     assert {each.reason for each in decisions} == {"no gateway's answer reached a station in time"}
 
 
-def mixes(desk, now_s, number):
+def mixes(port_server, now_s, number):
     """Whether it takes gateway 0's old Answer for one to this round, which gateway 1 now answers."""
-    desk.lead(4, number)
-    report(desk, 1, now_s, number * ROUND + 1, clock_id=7)
-    report(desk, 1, now_s + 4, number * ROUND + 400, clock_id=7, told=[answer(1, number)])
-    return {each.gateway for each in desk._conductor._kept() if each.round == number} != {1}
+    port_server.lead(4, number)
+    report(port_server, 1, now_s, number * ROUND + 1, clock_id=7)
+    report(port_server, 1, now_s + 4, number * ROUND + 400, clock_id=7, told=[answer(1, number)])
+    return {each.gateway for each in port_server._conductor._kept() if each.round == number} != {1}
 
 
 @pytest.mark.parametrize("number", [1, 2])
@@ -244,12 +248,12 @@ def test_a_gateway_on_another_clock_adds_no_answer_to_a_round_of_the_running_one
 
 
 def test_a_follower_tells_a_host_that_was_started_anew_neither_its_old_clock_nor_its_pace(site):
-    desk = desk_for(site, 1)
-    desk.lead(0, 0)
-    tell(desk, 0, 0, 22 * ROUND, pace=22 * ROUND)
-    desk.peer_down(0)
-    desk.lead(None, 0)
-    reply = tell(desk, 0, 1, 5 * ROUND, pace=5 * ROUND)[0][0]
+    port_server = port_server_for(site, 1)
+    port_server.lead(0, 0)
+    tell(port_server, 0, 0, 22 * ROUND, pace=22 * ROUND)
+    port_server.peer_down(0)
+    port_server.lead(None, 0)
+    reply = tell(port_server, 0, 1, 5 * ROUND, pace=5 * ROUND)[0][0]
     assert (reply.clock, reply.pace) == (5 * ROUND, 5 * ROUND)
 
 
@@ -275,22 +279,22 @@ def test_a_running_host_takes_the_clock_only_from_the_station_that_it_obeys(site
 
 @pytest.mark.parametrize("outdated", [False, True])
 def test_a_station_that_is_alone_on_a_backup_starts_no_host(site, outdated):
-    desk = desk_for(site, 1)
-    desk.era = Era(outdated=outdated)
-    assert (tell(desk, 0, 0, 0, running=False)[0][0].clock is None) == outdated
+    port_server = port_server_for(site, 1)
+    port_server.revision_interval = RevisionInterval(outdated=outdated)
+    assert (tell(port_server, 0, 0, 0, running=False)[0][0].clock is None) == outdated
 
 
 @pytest.mark.parametrize("returns", [False, True])
 def test_a_round_stays_open_a_while_for_the_last_gateway_if_that_owes_an_answer(tmp_path, returns):
     cluster = Cluster("", (Station("a", "a:1"), Station("b", "b:1")), gateways=1)
-    desk = Desk(cluster, random_site(tmp_path, "star", 8))
-    desk.lead(3, 0)
-    reply, _ = report(desk, 0, 3, 300, told=[answer(0, 0)])
+    port_server = PortServer(cluster, random_site(tmp_path, "star", 8))
+    port_server.lead(3, 0)
+    reply, _ = report(port_server, 0, 3, 300, told=[answer(0, 0)])
     assert [type(word) for _, _, word in reply.words] == [Ask]
-    desk.peer_down(0)
-    assert desk.drain(7)[1] == []
+    port_server.peer_down(0)
+    assert port_server.drain(7)[1] == []
     if returns:
-        reply, decisions = report(desk, 0, 8, 800, told=[answer(0, 0)])
+        reply, decisions = report(port_server, 0, 8, 800, told=[answer(0, 0)])
         assert ([type(word) for _, _, word in reply.words], decisions) == ([Ask], [])
     else:
-        assert [each.round for each in desk.drain(14)[1]] == [0]
+        assert [each.round for each in port_server.drain(14)[1]] == [0]

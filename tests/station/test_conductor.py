@@ -15,8 +15,8 @@ from oddspan.detect.summary import encode_summary, summarize
 from oddspan.errors import DecodeError
 from oddspan.log.decision import Decision, Explanation, members, refused
 from oddspan.log.values import values_of
-from oddspan.mesh.radio import EXCHANGE_SLOTS
-from oddspan.mesh.wire import Ask, Finish
+from oddspan.protocol.radio import EXCHANGE_SLOTS
+from oddspan.protocol.wire import Ask, Finish
 
 
 def asked(said):

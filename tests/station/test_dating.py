@@ -9,7 +9,7 @@ from harness.log.workload import exact, sighted
 from oddspan.log.calendar import Sighting, Sightings
 from oddspan.log.decision import Decision, refused
 from oddspan.log.node import ReplicaNode
-from oddspan.port.names import RoundName
+from oddspan.protocol.names import RoundName
 from oddspan.station.dating import ClockCalendar
 
 START_S = int(START_TIME.timestamp())
@@ -215,7 +215,7 @@ def test_a_station_knows_at_once_how_far_its_clock_was_set_and_a_pause_is_no_err
     def errors_s():
         found = []
         for cluster._machine in "abc":
-            found.append(round(cluster.desks[cluster._machine].clock_error_s()))
+            found.append(round(cluster.port_servers[cluster._machine].clock_error_s()))
         return found
 
     with wired(tmp_path, 1, 10) as cluster:
@@ -276,7 +276,7 @@ def test_one_machine_s_wrong_clock_is_outvoted_though_it_runs_the_gateway_too(
         cluster.errors_s = {machine: error_s, 0: error_s}
         cluster.run(24)
         for cluster._machine in "abc":
-            found_s = cluster.desks[cluster._machine].clock_error_s()
+            found_s = cluster.port_servers[cluster._machine].clock_error_s()
             assert found_s == pytest.approx(cluster.errors_s.get(cluster._machine, 0), abs=1)
         cluster.errors_s = {}
         cluster.run(12)

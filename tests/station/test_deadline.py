@@ -3,10 +3,10 @@
 import pytest
 
 from harness.sites import random_site
-from oddspan.mesh.wire import Answer
 from oddspan.net.config import Cluster, Hosts, Station
-from oddspan.port.hostlink import HostToStation
-from oddspan.station.desk import Desk
+from oddspan.protocol.hostlink import HostToStation
+from oddspan.protocol.wire import Answer
+from oddspan.station.port_server import PortServer
 
 
 def decided_at_s(folder, lag_s, speed=1, phase=0):
@@ -15,14 +15,18 @@ def decided_at_s(folder, lag_s, speed=1, phase=0):
     Each report is delayed a little more than the last.
     """
     stations = Station("a", "127.0.0.1:1"), Station("b", "127.0.0.1:2")
-    desk = Desk(Cluster("", stations, Hosts(("sim:3",)), speed=speed), random_site(folder, "star", 8))
-    desk.lead(3, 0)
-    desk.receive(0, HostToStation(300, told=[Answer(0, 0, 300, [], [], [], [], [], 1, 200)]), 3 / speed)
+    port_server = PortServer(
+        Cluster("", stations, Hosts(("sim:3",)), speed=speed), random_site(folder, "star", 8)
+    )
+    port_server.lead(3, 0)
+    port_server.receive(
+        0, HostToStation(300, told=[Answer(0, 0, 300, [], [], [], [], [], 1, 200)]), 3 / speed
+    )
     for pace in range(2500, 9000, 5):
         now_s, slot = pace / 100 / speed, pace - round(100 * lag_s)
         if (pace % 100 == phase % 100 and pace >= 2500 + phase) or slot == 2940:
-            desk.receive(0, HostToStation(slot, pace=pace - pace // 100 % 25), now_s)
-        if desk.drain(now_s)[1]:
+            port_server.receive(0, HostToStation(slot, pace=pace - pace // 100 % 25), now_s)
+        if port_server.drain(now_s)[1]:
             return pace / 100
     return None
 
@@ -41,14 +45,18 @@ def test_hosts_that_are_far_behind_or_above_real_time_keep_the_whole_round(tmp_p
 def saved_at_s(folder, saving_s):
     """How far into it each round is saved, if all stay in doubt and their verdicts take so long to save."""
     stations = Station("a", "127.0.0.1:1"), Station("b", "127.0.0.1:2")
-    desk = Desk(Cluster("", stations, Hosts(("sim:3",)), speed=1), random_site(folder, "star", 8, rounds=20))
-    desk.lead(3, 0)
+    port_server = PortServer(
+        Cluster("", stations, Hosts(("sim:3",)), speed=1), random_site(folder, "star", 8, rounds=20)
+    )
+    port_server.lead(3, 0)
     saved_s = []
     for slot in range(300, 3000 * len(saving_s), 10):
         told = [Answer(0, slot // 3000, 300, [], [], [], [], [], 1, 200)] * (slot % 3000 == 300)
-        desk.receive(0, HostToStation(slot, told=told, pace=slot), now_s := slot / 100)
-        desk.era = desk.era._replace(saved=sum(each <= now_s for each in saved_s))
-        saved_s += [now_s + saving_s[each.round] for each in desk.drain(now_s)[1]]
+        port_server.receive(0, HostToStation(slot, told=told, pace=slot), now_s := slot / 100)
+        port_server.revision_interval = port_server.revision_interval._replace(
+            saved=sum(each <= now_s for each in saved_s)
+        )
+        saved_s += [now_s + saving_s[each.round] for each in port_server.drain(now_s)[1]]
     assert len(saved_s) == len(saving_s)
     return [each - 30 * number for number, each in enumerate(saved_s)]
 

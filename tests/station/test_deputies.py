@@ -8,10 +8,10 @@ import pytest
 from harness.log.stores import no_file_may_grow
 from harness.processes import until
 from harness.sites import random_site
-from oddspan.mesh.wire import Answer, Custody, Deposit, Finish
+from oddspan.protocol.wire import Answer, Custody, Deposit, Finish
+from oddspan.settings.schema import Bridge
 from oddspan.site.bridge.write import write_generated
 from oddspan.site.load import load_site
-from oddspan.site.settings import Bridge
 from oddspan.station.deputies import Deputies
 from oddspan.station.spill import Spilled, SpillFile
 
@@ -21,8 +21,8 @@ def site(tmp_path_factory):
     return random_site(tmp_path_factory.mktemp("spans"), "strip", 300, gateways=3, rounds=1, degree=14)
 
 
-def deposit(row, number, *wards, since=0, links=b"links"):
-    return Deposit(row, [row, *wards], since, number, b"routes", links, 0)
+def deposit(row, number, *adopted_meshes, since=0, links=b"links"):
+    return Deposit(row, [row, *adopted_meshes], since, number, b"routes", links, 0)
 
 
 def mandates(deputies, site, number, custodies, up=None):
@@ -45,7 +45,7 @@ def test_the_neighbour_of_an_absent_gateway_gets_its_deposit(deputies, site):
     assert (said[1].wards, said[1].deposits, said[2].wards) == ([0], {0: deposit(0, 0)}, [])
 
 
-def test_a_mesh_beyond_a_ward_goes_with_it(deputies, site):
+def test_a_mesh_beyond_an_adopted_mesh_goes_with_it(deputies, site):
     assert mandates(deputies, site, 1, {2: Custody(0)})[2].wards == [0, 1]
 
 

@@ -10,16 +10,16 @@ from harness.sites import edit_site
 from oddspan.errors import DecodeError, UserError
 from oddspan.log.decision import Decision
 from oddspan.net.config import Cluster, Hosts, Station
-from oddspan.port.downloads import Playing, Stated, Waiting
-from oddspan.port.hostlink import HostToStation
-from oddspan.port.revisions import BATCH_REVISIONS
+from oddspan.protocol.downloads import Playing, Stated, Waiting
+from oddspan.protocol.hostlink import HostToStation
+from oddspan.protocol.revisions import BATCH_REVISIONS
 from oddspan.sim.host.download import FilePlacement
 from oddspan.sim.host.paced import PacedHost
 from oddspan.sim.host.tally import FileTallies
 from oddspan.site.history import History, SiteRevision
 from oddspan.site.load import load_site
-from oddspan.station.desk import Desk
 from oddspan.station.downloads import PlacingNotes
+from oddspan.station.port_server import PortServer
 
 STATIONS = Station("a", "127.0.0.1:1"), Station("b", "127.0.0.1:2")
 CLUSTER = Cluster("", STATIONS, Hosts(("127.0.0.1:3", "127.0.0.1:4")), speed=10)
@@ -94,19 +94,19 @@ def test_hosts_on_downloads_without_dates_are_compared_by_their_readings(tmp_pat
 
 
 def test_a_station_dates_rounds_by_the_placing_and_not_by_a_file_of_its_own(rig, tmp_path):
-    desk = Desk(CLUSTER, own := dated(tmp_path / "own", 2, 9))
-    desk.lead(1, 0)
-    desk.receive(0, HostToStation(5 * own.round_slots, download=Playing(rig.download.placing)), 0)
-    assert f"{own.time_of(4):%d %H}" == "01 04" and desk.standstill == "the readings have ended"
+    port_server = PortServer(CLUSTER, own := dated(tmp_path / "own", 2, 9))
+    port_server.lead(1, 0)
+    port_server.receive(0, HostToStation(5 * own.round_slots, download=Playing(rig.download.placing)), 0)
+    assert f"{own.time_of(4):%d %H}" == "01 04" and port_server.standstill == "the readings have ended"
 
 
 def without_readings(rig, folder):
     """The history of a station whose copy of the site has none, once it has heard the rig's host."""
     dated(folder, 1)
     (folder / "readings.csv").unlink()
-    desk = Desk(CLUSTER, load_site(folder, need_readings=False))
-    desk.receive(0, HostToStation(5, download=rig.download.report(rig.history, {})), 0)
-    return desk.config.history
+    port_server = PortServer(CLUSTER, load_site(folder, need_readings=False))
+    port_server.receive(0, HostToStation(5, download=rig.download.report(rig.history, {})), 0)
+    return port_server.config.history
 
 
 def test_a_station_without_the_readings_takes_no_slopes_while_a_host_lacks_temperatures(rig, tmp_path):
@@ -147,15 +147,15 @@ def test_a_host_gets_no_clock_until_it_has_the_revisions_and_the_placing(rig, tm
     edited = edit_site(site.folder, tmp_path / "edited", toml={"top = 3": "top = 2"})
     history = History.begin(site)
     history = history.then(history.draft(site.files.replacing({"site.toml": edited / "site.toml"})))
-    desk, playing = Desk(CLUSTER, site), Playing(rig.download.placing)
-    desk.follow(history, 1)
-    desk.lead(1, 0)
-    desk.receive(0, HostToStation(5, revision=1, digest=history.digests[1], download=playing), 0)
+    port_server, playing = PortServer(CLUSTER, site), Playing(rig.download.placing)
+    port_server.follow(history, 1)
+    port_server.lead(1, 0)
+    port_server.receive(0, HostToStation(5, revision=1, digest=history.digests[1], download=playing), 0)
 
     def reply_to(revision, download):
         said = {"revision": revision, "digest": history.digests[revision], "download": download}
-        desk.receive(1, HostToStation(0, running=False, **said), 0)
-        return dict(desk.drain(0)[0])[1]
+        port_server.receive(1, HostToStation(0, running=False, **said), 0)
+        return dict(port_server.drain(0)[0])[1]
 
     first = reply_to(0, Waiting())
     assert first.revisions and first.clock is None
@@ -165,11 +165,11 @@ def test_a_host_gets_no_clock_until_it_has_the_revisions_and_the_placing(rig, tm
 
 @pytest.mark.parametrize(("term", "clock"), [(None, None), (1, 5)])
 def test_a_station_that_lacks_a_host_s_revision_starts_it_only_if_it_conducts(tmp_path, term, clock):
-    desk = Desk(CLUSTER, dated(tmp_path, 1))
-    desk.lead(term, 0)
-    desk.receive(0, HostToStation(5), 0)
-    desk.receive(1, HostToStation(0, running=False, revision=1, digest=b"later"), 0)
-    assert dict(desk.drain(0)[0])[1].clock == clock
+    port_server = PortServer(CLUSTER, dated(tmp_path, 1))
+    port_server.lead(term, 0)
+    port_server.receive(0, HostToStation(5), 0)
+    port_server.receive(1, HostToStation(0, running=False, revision=1, digest=b"later"), 0)
+    assert dict(port_server.drain(0)[0])[1].clock == clock
 
 
 @pytest.mark.parametrize(("placing", "heard"), [(1, True), (2, False)])
@@ -255,13 +255,13 @@ def test_a_waiting_host_that_got_its_revisions_from_another_station_is_not_promi
     history = first = History.begin(site)
     for number in range(1, 2 * BATCH_REVISIONS + 2):
         history = history.then(SiteRevision(number, site.files))
-    desk = Desk(CLUSTER, site)
-    desk.follow(history, 0)
+    port_server = PortServer(CLUSTER, site)
+    port_server.follow(history, 0)
 
     def promised_more(known, now_s):
         has = {"revision": known.site.revision, "digest": known.digests[-1]}
-        desk.receive(0, HostToStation(0, running=False, download=Waiting(), **has), now_s)
-        return dict(desk.drain(now_s)[0])[0].more
+        port_server.receive(0, HostToStation(0, running=False, download=Waiting(), **has), now_s)
+        return dict(port_server.drain(now_s)[0])[0].more
 
     assert promised_more(first, 0)
     assert not promised_more(history, 1)
@@ -276,12 +276,12 @@ def test_a_next_download_is_placed_after_an_incomplete_last_round_while_a_statio
     placer.hear(0, rig.download.report(rig.history, {3: 0}), 0)
     stations.decide(leader, placer.marked(Decision(3, "incomplete", "in doubt", 0, 4, [], [], [])))
     rig.start_host(site)
-    desk = Desk(CLUSTER, site)
+    port_server = PortServer(CLUSTER, site)
     for host in 0, 1:
-        desk.receive(
+        port_server.receive(
             host, HostToStation(0, running=False, download=Waiting(), digest=rig.history.digests[-1]), 0
         )
     for name in "ab":
-        stations.machines[name].replica_node.set_gateways(desk.gateways_up)
+        stations.machines[name].replica_node.set_gateways(port_server.gateways_up)
     rig.run_until(lambda: rig.download.placing, 20)
     assert rig.download.placing

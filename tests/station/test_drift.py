@@ -9,7 +9,7 @@ from harness.log.wired import wired
 from harness.sites import random_site
 from harness.station.port import STATIONS, report
 from oddspan.net.config import Cluster
-from oddspan.station.desk import Desk
+from oddspan.station.port_server import PortServer
 
 
 @pytest.mark.parametrize("then", ["failover", "restarted gateway"])
@@ -36,10 +36,13 @@ def test_what_the_followers_clocks_have_gained_makes_up_no_round(tmp_path, gain_
 
 def test_a_station_never_tells_a_later_slot_than_its_gateway_has_reached(tmp_path):
     """The gateway would take it, and report it back, so the rounds would gain time with every reply."""
-    desk, draws = Desk(Cluster("", STATIONS, gateways=1), random_site(tmp_path, "star", 8)), random.Random(0)
+    port_server, draws = (
+        PortServer(Cluster("", STATIONS, gateways=1), random_site(tmp_path, "star", 8)),
+        random.Random(0),
+    )
     for second in range(50):
         now_s = second + draws.random() / 100
-        assert report(desk, 0, now_s, int(100 * now_s), clock_id=7)[0].clock <= 100 * now_s
+        assert report(port_server, 0, now_s, int(100 * now_s), clock_id=7)[0].clock <= 100 * now_s
 
 
 def test_a_congested_uplink_misdates_no_round(tmp_path):

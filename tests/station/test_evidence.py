@@ -5,7 +5,7 @@ import pytest
 
 from oddspan.detect.query import NAMES, Lane, Query, Zone
 from oddspan.detect.summary import encode_summary, summarize
-from oddspan.mesh.wire import Answer
+from oddspan.protocol.wire import Answer
 from oddspan.station.coverage import UNUSED, GatewayRosters
 from oddspan.station.evidence import ParsedAnswer
 

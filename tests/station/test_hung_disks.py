@@ -50,10 +50,10 @@ def test_a_lone_station_has_its_verdicts_ready_for_paging_though_its_disk_hangs(
         cluster.run(2)
         stations.kill(*set("abc") - {left})
         cluster.run(80)
-        shown = machine.replica_node.pending(0, 99, cluster.desks[left].unqueued.queue)
+        shown = machine.replica_node.pending(0, 99, cluster.port_servers[left].unqueued.queue)
         verdicts = [(each.round, each.name, each.channels) for each in shown if each.status == "complete"]
         assert {name for _, name, _ in verdicts} >= {name for _, name, _ in cluster.taken[-10:-1]}
         cluster.run(20)
-        assert cluster.desks[left].unqueued.queue is None
+        assert cluster.port_servers[left].unqueued.queue is None
         queued = [*stations.decisions(), *machine.replica_node.pending(0, 99)]
         assert all(each in [(own.round, own.name, own.channels) for own in queued] for each in verdicts)

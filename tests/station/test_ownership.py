@@ -9,7 +9,7 @@ from msgspec import structs
 from harness.scenes import check, event, unreached
 from harness.sites import edit_site, write_site
 from oddspan.mesh.gateway.served import ServedSensors
-from oddspan.mesh.wire import Answer, roll_of
+from oddspan.protocol.wire import Answer, roll_of
 from oddspan.sim.local import play
 from oddspan.site.history import History
 from oddspan.site.load import load_site

@@ -19,13 +19,13 @@ from harness.soak.simulation import World, simulated_time
 from oddspan.api.backend import Unavailable
 from oddspan.errors import UserError
 from oddspan.net.config import Cluster, Hosts, Station
+from oddspan.settings.limits import MAX_ROUNDS
+from oddspan.settings.schema import Bridge
 from oddspan.site.bridge.site import BridgeSite
 from oddspan.site.bridge.write import write_generated
 from oddspan.site.files import SiteFiles
 from oddspan.site.history import History, SiteRevision
-from oddspan.site.limits import MAX_ROUNDS
 from oddspan.site.load import load_site
-from oddspan.site.settings import Bridge
 from oddspan.station.revisions import Revisions
 from oddspan.station.setup import peer_of
 from oddspan.web import previews

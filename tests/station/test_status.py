@@ -36,7 +36,7 @@ def test_the_status_warns_of_two_programs_that_run_as_one_host(tmp_path, process
 
 
 @pytest.mark.parametrize(
-    ("disk_s", "desk_s", "damage", "stalls", "saving", "fit"),
+    ("disk_s", "port_server_s", "damage", "stalls", "saving", "fit"),
     [
         (1, 1, None, [], True, True),
         (1, 1, "round 7 is damaged", ["log"], True, True),
@@ -44,14 +44,14 @@ def test_the_status_warns_of_two_programs_that_run_as_one_host(tmp_path, process
         (1, 60, None, ["rounds"], True, False),
     ],
 )
-def test_damage_and_threads_that_hang_are_stalls(disk_s, desk_s, damage, stalls, saving, fit):
+def test_damage_and_threads_that_hang_are_stalls(disk_s, port_server_s, damage, stalls, saving, fit):
     replica_node = SimpleNamespace(status=ReplicaStatus("a", pair=("a", "b"), serving=True, damage=damage))
     revisions = SimpleNamespace(warning=None, known=SimpleNamespace(site=SimpleNamespace(round_seconds=30)))
     backend = StationBackend(
         SimpleNamespace(replica_node=replica_node, busy_s=disk_s, revisions=revisions),
         SimpleNamespace(
-            desk=SimpleNamespace(standstill=None, intake=SimpleNamespace(fed=None)),
-            busy_s=desk_s,
+            port_server=SimpleNamespace(standstill=None, intake=SimpleNamespace(fed=None)),
+            busy_s=port_server_s,
             unqueued=UnqueuedVerdicts(),
         ),
     )

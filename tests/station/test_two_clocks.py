@@ -173,7 +173,7 @@ def test_after_a_power_cut_a_station_that_was_down_gives_no_number_again(tmp_pat
         stations.start("c")
         before = len(cluster.judged)
         assert stations.run_until(lambda: len(cluster.judged) >= before + 4, 60, cluster)
-        assert cluster.desks["c"].desk.first_new == cluster.judged[before][1].round
+        assert cluster.port_servers["c"].port_server.first_new == cluster.judged[before][1].round
         judged = [cluster.moments(each) for _, each in cluster.judged]
         assert [*map(cluster.moments, healed(cluster))][: len(judged)] == judged
 
@@ -342,7 +342,7 @@ def test_a_pause_does_not_make_the_first_round_after_a_standstill_late(tmp_path)
         cluster.start(0)
         station, taken = cluster.stations.machines["a"], len(cluster.taken)
         assert cluster.stations.run_until(
-            lambda: cluster.desks["a"].desk.clock.state is ClockState.STARTING, 60, cluster
+            lambda: cluster.port_servers["a"].port_server.clock.state is ClockState.STARTING, 60, cluster
         )
         station.paused = True
         cluster.run(7)

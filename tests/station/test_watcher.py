@@ -15,7 +15,7 @@ from oddspan.api.backend import Wanted
 from oddspan.detect.query import Query
 from oddspan.log.decision import Decision, members
 from oddspan.log.values import Value, encode_values, sensors_with_values, values_of
-from oddspan.mesh.wire import Finish
+from oddspan.protocol.wire import Finish
 from oddspan.sim.local import play
 from oddspan.site.history import History
 from oddspan.site.load import load_site

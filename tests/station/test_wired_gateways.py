@@ -7,10 +7,10 @@ from harness.sites import random_site
 from harness.station.rounds import check, paced
 from oddspan.detect.query import ChannelQuery
 from oddspan.log.decision import members
-from oddspan.mesh.wire import Answer, Ask
 from oddspan.net.config import Cluster, Station
-from oddspan.port.messages import GatewayToStation
-from oddspan.station.desk import Desk
+from oddspan.protocol.messages import GatewayToStation
+from oddspan.protocol.wire import Answer, Ask
+from oddspan.station.port_server import PortServer
 
 STEPS = np.arange(12.0)
 
@@ -31,14 +31,14 @@ def test_the_others_are_asked_in_time_though_one_is_always_nearly_a_round_late()
 
 def test_a_gateway_without_a_plan_is_asked_in_time_though_no_report_moves_the_clock(tmp_path):
     site = random_site(tmp_path, "star", 8, gateways=2, round_seconds=2)
-    desk = Desk(Cluster("", (Station("a", "a:1"), Station("b", "b:1")), gateways=2), site)
-    desk.lead(3, 0)
-    desk.receive(1, GatewayToStation(0), 0)
-    desk.receive(0, GatewayToStation(5, told=[Answer(0, 0, 5, [], [], [], [], [], 0, 0)]), 0.05)
-    desk.receive(0, GatewayToStation(105), 1.05)
+    port_server = PortServer(Cluster("", (Station("a", "a:1"), Station("b", "b:1")), gateways=2), site)
+    port_server.lead(3, 0)
+    port_server.receive(1, GatewayToStation(0), 0)
+    port_server.receive(0, GatewayToStation(5, told=[Answer(0, 0, 5, [], [], [], [], [], 0, 0)]), 0.05)
+    port_server.receive(0, GatewayToStation(105), 1.05)
 
     def words(now_s):
-        return [word for _, reply in desk.drain(now_s)[0] for _, _, word in reply.words]
+        return [word for _, reply in port_server.drain(now_s)[0] for _, _, word in reply.words]
 
     assert not words(1.05)
     assert [type(word) for word in words(1.3)] == [Ask]

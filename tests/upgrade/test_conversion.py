@@ -16,7 +16,7 @@ from harness.web.receiver import changes, receiving
 from oddspan.alarms import findings
 from oddspan.alarms.findings import Findings, FindingsPart
 from oddspan.alarms.notes import Act, ActionStamp, EndWorks, PlanWorks, encode_note
-from oddspan.migration.index import LegacyIndex
+from oddspan.legacy.index import LegacyIndex
 from oddspan.report.page import report
 from oddspan.site.history import History
 from oddspan.site.load import load_site

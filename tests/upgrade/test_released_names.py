@@ -12,8 +12,8 @@ from harness.upgrade import names
 from harness.web.fake import served
 from harness.web.helpers import eventually, small_site
 from oddspan.net.config import load_cluster
+from oddspan.protocol.health import Gauge
 from oddspan.site.load import load_site
-from oddspan.telemetry.health import Gauge
 
 SITE = """
 name = "Every setting"

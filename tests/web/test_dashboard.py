@@ -20,8 +20,8 @@ from harness.web.dashboard import (
     served,
 )
 from oddspan.log.decision import Band, Explanation, Pass
+from oddspan.protocol.health import Gauge
 from oddspan.site.load import load_site
-from oddspan.telemetry.health import Gauge
 
 cluster = pytest.fixture(dashboard.one_station)
 

@@ -12,7 +12,7 @@ from harness.web.dashboard import CHANNELS, SENSORS, expect_round, figure, serve
 from harness.web.fake import decide_exactly
 from harness.web.helpers import eventually, http, with_sensor, without
 from harness.web.reports import save_from
-from oddspan.telemetry.health import Gauge
+from oddspan.protocol.health import Gauge
 
 cluster = pytest.fixture(dashboard.one_station)
 

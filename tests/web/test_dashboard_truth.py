@@ -14,7 +14,7 @@ from harness.web.helpers import eventually, http, with_sensor, without
 from harness.web.reports import save_from
 from harness.web.requests import get, post
 from oddspan.log.values import Value
-from oddspan.mesh.battery import LOW_PARTS
+from oddspan.protocol.battery import LOW_PARTS
 from oddspan.web import service
 
 cluster = pytest.fixture(dashboard.one_station)

@@ -10,10 +10,10 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from harness.web.fake import decide, decide_exactly, served
 from harness.web.helpers import eventually, get, http, small_site
-from oddspan.alarms.fetches import Fetches, snapshot_request
+from oddspan.history.fetches import Fetches, snapshot_request
 from oddspan.log.fetches import Pieces
-from oddspan.mesh.recorded import RecordedSample, encode_samples
-from oddspan.telemetry.health import Gauge
+from oddspan.protocol.health import Gauge
+from oddspan.protocol.recorded import RecordedSample, encode_samples
 
 ROOT = Path(__file__).parents[2]
 TYPES = {"string": str, "integer": int, "number": (int, float), "boolean": bool, "null": type(None)}

@@ -4,9 +4,9 @@ import pytest
 
 from harness.web.fake import served
 from harness.web.helpers import small_site
-from oddspan.alarms.index import AlarmIndex
 from oddspan.client import StationSource
 from oddspan.errors import UserError
+from oddspan.history.index import AlarmIndex
 
 
 def test_an_export_of_alarms_ends_at_a_station_that_repeats_its_list_newest_first(tmp_path, monkeypatch):

@@ -9,9 +9,9 @@ from msgspec import structs
 
 from harness.web.fake import START, decide, served
 from harness.web.helpers import answered, get, small_site
-from oddspan.alarms.histories import VALUE_BLOCK
 from oddspan.api import readings
 from oddspan.cli import client
+from oddspan.history.histories import VALUE_BLOCK
 from oddspan.log.values import Value
 from oddspan.results import Results
 

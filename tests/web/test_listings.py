@@ -14,7 +14,7 @@ from oddspan.api import revisions
 from oddspan.cli import main
 from oddspan.client import StationSource
 from oddspan.errors import UserError
-from oddspan.mesh.battery import LOW_PARTS
+from oddspan.protocol.battery import LOW_PARTS
 
 cluster = pytest.fixture(dashboard.one_station)
 

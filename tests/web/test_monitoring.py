@@ -22,8 +22,8 @@ from harness.web.fake import START, decide, decide_exactly, served
 from harness.web.helpers import http, small_site
 from harness.web.pagers import ALERTMANAGER, Manager
 from oddspan import Remote
-from oddspan.alerting import alertmanager, indexer
 from oddspan.launch.ports import Ports
+from oddspan.paging import alertmanager, indexer
 
 impatient = pagers.impatient
 DEPLOY = Path(__file__).parents[2] / "deploy"

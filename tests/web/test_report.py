@@ -20,7 +20,7 @@ from oddspan.api.models import Download
 from oddspan.api.times import unix_ms
 from oddspan.client import StationSource
 from oddspan.log.values import Value
-from oddspan.mesh.battery import PARTS
+from oddspan.protocol.battery import PARTS
 from oddspan.remote import Remote
 from oddspan.report import page as report_page
 from oddspan.report.page import report

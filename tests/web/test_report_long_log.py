@@ -14,10 +14,10 @@ from harness.overloads import limited_site, save_readings
 from harness.processes import oddspan as command
 from harness.web.fake import START, Log, decide, indexed, save_findings, served
 from harness.web.helpers import small_site
-from oddspan.alarms import snapshot
 from oddspan.alarms.notes import Act, encode_note
 from oddspan.exceedances.register import FILE
 from oddspan.exports.stored import StoreSource
+from oddspan.history import snapshot
 from oddspan.log.reader import StoreReader
 from oddspan.log.record import Identity, LogHead
 from oddspan.log.replica import State

@@ -15,7 +15,7 @@ from oddspan.api import models, rosters
 from oddspan.client import follow
 from oddspan.log.database import StoreError
 from oddspan.log.decision import Band, Explanation, Pass, refused
-from oddspan.telemetry.health import Gauge
+from oddspan.protocol.health import Gauge
 from oddspan.web import rendered
 from oddspan.web.turns import in_turn
 

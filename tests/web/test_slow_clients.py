@@ -15,9 +15,9 @@ import pytest
 
 from harness.web.fake import FakeBackend, Log, decide, served
 from harness.web.helpers import bridge, eventually, http, self_signed, small_site, stream
-from oddspan.alarms.index import AlarmIndex
 from oddspan.api.backend import WebOptions
 from oddspan.client import StationSource
+from oddspan.history.index import AlarmIndex
 from oddspan.runtime.process import run_process
 from oddspan.station.services import run_services
 from oddspan.web import acceptor, allowance, connection, pages

@@ -11,9 +11,9 @@ from harness.web.dashboard import SENSORS, send_note
 from harness.web.fake import decide
 from harness.web.helpers import eventually, get, http
 from oddspan import Remote, Results, UserError
-from oddspan.alarms.fetches import Fetches, snapshot_request
+from oddspan.history.fetches import Fetches, snapshot_request
 from oddspan.log.values import Value
-from oddspan.mesh.recorded import NoValue, RecordedSample, RecordedSpan, encode_samples
+from oddspan.protocol.recorded import NoValue, RecordedSample, RecordedSpan, encode_samples
 from oddspan.report.page import report
 from oddspan.site.load import load_site
 

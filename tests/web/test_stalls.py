@@ -8,12 +8,12 @@ import pytest
 
 from harness.web.fake import FakeBackend, Log, decide
 from harness.web.helpers import eventually, small_site
-from oddspan.alarms.index import AlarmIndex
-from oddspan.alarms.snapshot import Untrusted
-from oddspan.alerting import indexer, webhook
-from oddspan.alerting.service import Alerting
 from oddspan.api.backend import WebOptions
+from oddspan.history.index import AlarmIndex
+from oddspan.history.snapshot import Untrusted
 from oddspan.log.database import DamagedRecordError
+from oddspan.paging import indexer, webhook
+from oddspan.paging.service import Alerting
 
 
 @pytest.fixture

@@ -3,9 +3,9 @@
 from harness.web import receiver
 from harness.web.fake import FakeBackend, served
 from harness.web.helpers import eventually, get, http, small_site
-from oddspan.alerting import indexer, stalls, webhook
 from oddspan.api.watch import StatusWatch
 from oddspan.log.database import DamagedRecordError
+from oddspan.paging import indexer, stalls, webhook
 
 hook = receiver.hook
 

@@ -8,7 +8,7 @@ import pytest
 import oddspan
 from harness.web.fake import served
 from harness.web.helpers import eventually, get, http, small_site, with_sensor
-from oddspan.alarms.histories import VALUE_BLOCK
+from oddspan.history.histories import VALUE_BLOCK
 from oddspan.log.database import connect
 from oddspan.log.values import Value
 from oddspan.web import sensor_values

@@ -1,1 +1,1 @@
-"""Alarms: their rules, their index, and the webhook."""
+"""The rules that raise and end alarms, and the events that record them. No thread or socket."""

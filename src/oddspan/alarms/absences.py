@@ -14,9 +14,9 @@ from oddspan.alarms.stretches import common, joined, marked, overlay, sensors_of
 from oddspan.alarms.tracks import DOUBTFUL, Delays, Presence, Tracks
 from oddspan.api.models import AlarmKind
 from oddspan.log.decision import Decision, Ranges, ranges
-from oddspan.mesh.battery import LOW_PARTS
+from oddspan.protocol.battery import LOW_PARTS
+from oddspan.settings.limits import MAX_ROUND_SECONDS
 from oddspan.site.due import slow_stretches
-from oddspan.site.limits import MAX_ROUND_SECONDS
 from oddspan.site.model import Site
 
 COUNTED: Final[tuple[AlarmKind, ...]] = "unreached", "no_reading"

@@ -24,7 +24,7 @@ from oddspan.log.decision import Decision
 from oddspan.log.late import is_late, verdict_of
 from oddspan.log.record import Note, is_placeholder
 from oddspan.log.revisions import revision_id
-from oddspan.mesh.battery import PARTS
+from oddspan.protocol.battery import PARTS
 from oddspan.site.history import History
 from oddspan.site.model import Site
 

@@ -11,11 +11,11 @@ from oddspan.api.models import Status
 from oddspan.api.revocations import Revocations
 from oddspan.log.decision import Decision
 from oddspan.log.record import Note, RoundRecord
-from oddspan.mesh.wire import Fetched, Wants
+from oddspan.protocol.health import HostHealth
+from oddspan.protocol.wire import Fetched, Wants
 from oddspan.site.files import SiteFiles
 from oddspan.site.history import History, SiteRevision
 from oddspan.site.load import Site
-from oddspan.telemetry.health import HostHealth
 
 
 class Unavailable(Exception):
@@ -164,7 +164,7 @@ class Backend(Protocol):
         """Whether the sensors keep histories. For any thread."""
 
     def offers(self) -> list[Fetched] | None:
-        """What each gateway has fetched from them. None in a `run`, whose desk saves that itself."""
+        """What each gateway has fetched from them. None in a `run`, whose port server saves that itself."""
 
     def set_wants(self, wants: dict[int, Wants]) -> None:
         """What each gateway should fetch."""

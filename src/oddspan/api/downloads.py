@@ -12,8 +12,8 @@ from msgspec import Struct
 from oddspan.api.models import Download
 from oddspan.api.times import unix_ms
 from oddspan.log.record import Note
-from oddspan.port.downloads import Placing
-from oddspan.site.dating import Dating
+from oddspan.protocol.downloads import Placing
+from oddspan.readings.dating import Dating
 from oddspan.site.model import Site
 
 _PAGE: Final = 256

@@ -28,7 +28,7 @@ from oddspan.log.fetches import Pieces, Request, fetch_in, pieces_of
 from oddspan.log.late import LATE, verdict_of
 from oddspan.log.record import Note, RoundRecord
 from oddspan.log.values import Value, values_of
-from oddspan.mesh.recorded import NoValue, RecordedSample, RecordedSpan, decode_samples, hour_rounds
+from oddspan.protocol.recorded import NoValue, RecordedSample, RecordedSpan, decode_samples, hour_rounds
 from oddspan.site.model import Site, within
 
 _USUAL_ROUNDS: Final = 19

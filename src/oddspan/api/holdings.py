@@ -2,7 +2,7 @@
 
 from msgspec import Struct
 
-from oddspan.mesh.wire import Deposit
+from oddspan.protocol.wire import Deposit
 
 
 class Holding(Struct, frozen=True, array_like=True):

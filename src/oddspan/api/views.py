@@ -21,14 +21,7 @@ from oddspan.log.decision import ChannelVerdict, Decision, Ranges, members
 from oddspan.log.late import verdict_of
 from oddspan.log.record import Note, RoundRecord
 from oddspan.log.values import Value, values_of
-from oddspan.mesh.radio import SLOTS_PER_SECOND
-from oddspan.site import alarming
-from oddspan.site.due import slow_stretches
-from oddspan.site.history import History
-from oddspan.site.learning import read_line
-from oddspan.site.load import Site
-from oddspan.site.model import ranges_of
-from oddspan.telemetry.health import (
+from oddspan.protocol.health import (
     BUSIEST,
     NAMED_SINGLE_PARENTS,
     HostHealth,
@@ -37,7 +30,14 @@ from oddspan.telemetry.health import (
     median_radio_uc,
     projected_uc,
 )
-from oddspan.telemetry.life import cautious_uc, hopeful_uc, is_too_short, years_of
+from oddspan.protocol.life import cautious_uc, hopeful_uc, is_too_short, years_of
+from oddspan.protocol.radio import SLOTS_PER_SECOND
+from oddspan.site import alarming
+from oddspan.site.due import slow_stretches
+from oddspan.site.history import History
+from oddspan.site.learning import read_line
+from oddspan.site.load import Site
+from oddspan.site.model import ranges_of
 
 LAYOUT_SENSORS: Final = 100_000
 VIEW_RANGES: Final = 20_000

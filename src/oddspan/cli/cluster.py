@@ -88,8 +88,8 @@ def demo(
     from tempfile import TemporaryDirectory
 
     from oddspan.launch.up import UpOptions
+    from oddspan.settings.schema import Bridge
     from oddspan.site.bridge.write import write_generated
-    from oddspan.site.settings import Bridge
 
     with _until_stopped(), TemporaryDirectory(prefix="oddspan-demo-") as scratch:
         folder = data or Path(scratch)

@@ -8,7 +8,7 @@ import typer
 
 from oddspan.cli.text import listed
 from oddspan.errors import UserError
-from oddspan.site import limits
+from oddspan.settings import limits
 
 if TYPE_CHECKING:
     from oddspan.site.model import Site
@@ -37,8 +37,8 @@ def new(
     """Write the Tessaly Strait Crossing as a site to start from."""
     from rich.console import Console
 
+    from oddspan.settings.schema import Bridge
     from oddspan.site.bridge.write import write_generated, write_tables
-    from oddspan.site.settings import Bridge
 
     if folder.exists() and (not folder.is_dir() or any(folder.iterdir())):
         raise UserError(f"{folder} exists already; name a new or empty folder")
@@ -61,8 +61,8 @@ def check(
     import numpy as np
     from rich.console import Console
 
+    from oddspan.readings.roster import some
     from oddspan.site.alarming import warning_lines
-    from oddspan.site.formats.roster import some
     from oddspan.site.history import History
     from oddspan.site.load import load_site
     from oddspan.site.reach import reach_of, require_linked_gateways
@@ -111,9 +111,9 @@ def check(
 def _predict(site: "Site") -> None:
     from rich.console import Console
 
+    from oddspan.protocol.life import LEAST_YEARS, TOO_EARLY, is_too_short, life_words
     from oddspan.sim.trial import trials_of
     from oddspan.site.reach import wired_gateways
-    from oddspan.telemetry.life import LEAST_YEARS, TOO_EARLY, is_too_short, life_words
 
     if wired := wired_gateways(site):
         named = listed([site.sensors + row for row in wired], site.names)
@@ -171,7 +171,7 @@ def import_toa5(
     """Turn Campbell TOA5 logger files into a site's readings."""
     from rich.console import Console
 
-    from oddspan.site import toa5
+    from oddspan.downloads import toa5
     from oddspan.site.alarming import warning_lines
     from oddspan.site.load import load_site
 

@@ -69,9 +69,9 @@ def add_source(
 def _proposed(site: "Site", sample: Path, name: str, given: dict[str, Any]) -> str | None:
     """Shows the declaration and what it reads. Returns site.toml with it, if it reads any record."""
     from oddspan.feed.sample import SourceSample
-    from oddspan.site.brokers import Broker
-    from oddspan.site.settings import as_toml
-    from oddspan.site.settings_file import parse_settings, partial_declaration
+    from oddspan.settings.brokers import Broker
+    from oddspan.settings.file import parse_settings, partial_declaration
+    from oddspan.settings.schema import as_toml
 
     def as_lines(table: dict[str, Any]) -> str:
         key = name if re.fullmatch(r"[\w-]+", name, re.ASCII) else as_toml(name)
@@ -108,7 +108,7 @@ def _setting(text: str) -> tuple[str, Any]:
 
 
 def _show(preview: "SampleReading") -> None:
-    from oddspan.site.formats.times import as_datetime
+    from oddspan.readings.times import as_datetime
 
     count = len({sensor for _, _, sensor, _ in preview.records})
     if preview.records:

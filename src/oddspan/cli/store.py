@@ -33,8 +33,8 @@ def backup(
     folder: Folder, target: Annotated[Path, typer.Argument(help="A new or empty folder.", show_default=False)]
 ) -> None:
     """Copy a station's store, also while it runs, and check the copy."""
-    from oddspan.alarms import snapshot
     from oddspan.exceedances import register
+    from oddspan.history import snapshot
     from oddspan.log import tools
 
     signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))  # It then deletes its half copy.

@@ -18,11 +18,11 @@ if TYPE_CHECKING:
 
     from oddspan.detect.limits import Limits
     from oddspan.launch.backtest import SensorsInAlarm
-    from oddspan.site.calibrate import Fit
+    from oddspan.settings.schema import Channel
     from oddspan.site.history import History
     from oddspan.site.model import Site
-    from oddspan.site.settings import Channel
-    from oddspan.site.tune import Advice, Tuning
+    from oddspan.tuning.calibrate import Fit
+    from oddspan.tuning.tune import Advice, Tuning
 
 NAMED: Final = 20
 MOVED: Final = 3
@@ -62,10 +62,10 @@ def calibrate(
     from rich.console import Console
 
     from oddspan.cli.learned import learned_lines
+    from oddspan.readings.roster import Index
     from oddspan.results import Results
-    from oddspan.site import calibrate as calibration
-    from oddspan.site.formats.roster import Index
     from oddspan.site.load import load_site
+    from oddspan.tuning import calibrate as calibration
 
     if source and (sound_from or sound_to):
         raise UserError("the sensors have learned over their own period, so --from takes no other")
@@ -104,7 +104,7 @@ def calibrate(
 
 def _hours_words(site: "Site", rounds: range, fits: "list[Fit]") -> str:
     """Gaps do not count, so channels may differ."""
-    from oddspan.site.calibrate import hours_read
+    from oddspan.tuning.calibrate import hours_read
 
     channels: dict[str, list[str]] = {}
     for fit in fits:
@@ -116,7 +116,7 @@ def _hours_words(site: "Site", rounds: range, fits: "list[Fit]") -> str:
 
 
 def _shorter_periods(site: "Site", sensors: "NDArray[np.int64]", rounds: range) -> str:
-    from oddspan.site.calibrate import stops_of
+    from oddspan.tuning.calibrate import stops_of
 
     stops = zip(sensors.tolist(), stops_of(site, sensors, rounds).tolist(), strict=True)
     labels = {
@@ -197,7 +197,7 @@ def _fit_lines(fit: "Fit", site: "Site") -> Iterator[str]:
 def _heat_lines(fit: "Fit") -> Iterator[str]:
     import numpy as np
 
-    from oddspan.site.calibrate import GOOD_SPAN_K, LEAST_SPAN_K
+    from oddspan.tuning.calibrate import GOOD_SPAN_K, LEAST_SPAN_K
 
     lines = fit.lines.where(warm := ~np.isnan(fit.lines.span_k))
     low, high = np.median([lines.low_c, lines.high_c], 1)
@@ -241,11 +241,11 @@ def tune(
 
     from oddspan.launch.backtest import alarmed_sensors
     from oddspan.runtime.files import written_whole
-    from oddspan.site import tune as tuning
-    from oddspan.site.advised import advised_files
     from oddspan.site.alarming import warning_lines
     from oddspan.site.history import History
     from oddspan.site.load import load_site
+    from oddspan.tuning import tune as tuning
+    from oddspan.tuning.advised import advised_files
 
     with Console(stderr=True).status("Measuring distances") as status:
         site = load_site(folder)
@@ -293,8 +293,8 @@ def tune(
 
 
 def _advice_lines(advice: "Advice", site: "Site", advised: "Site", index: int) -> Iterator[str]:
-    from oddspan.site.settings import LEAST_PEERS
-    from oddspan.site.tune import LIMIT_DAYS
+    from oddspan.settings.schema import LEAST_PEERS
+    from oddspan.tuning.tune import LIMIT_DAYS
 
     channel, are, days = site.channels[index], site.values_are[index], advice.days[index]
     for number in advice.unlike[index]:
@@ -324,7 +324,7 @@ def _backtest_lines(
     alarmed: "dict[str, SensorsInAlarm]", advised: "History", index: int, result: "Tuning | None"
 ) -> Iterator[str]:
     """What the settings raise as they are written, over the whole record."""
-    from oddspan.site.tune import members_of
+    from oddspan.tuning.tune import members_of
 
     names, odd = advised.site.names, result.odd if result else []
     members = set(members_of(advised.sites, advised.sites[0].lanes[index]).tolist())
@@ -382,7 +382,7 @@ def _limit_words(channel: "Channel", limits: "Limits") -> str:
 
 
 def _delay_lines(advice: "Advice", site: "Site") -> Iterator[str]:
-    from oddspan.site.tune import slowest_pace
+    from oddspan.tuning.tune import slowest_pace
 
     rows = [["the threshold needed with on_rounds", *map(str, advice.thresholds_steps)]]
     for channel, *own in zip(site.channels, *advice.thresholds_steps.values(), strict=True):

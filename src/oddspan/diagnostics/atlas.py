@@ -9,14 +9,14 @@ from typing import Final, NamedTuple
 import numpy as np
 from numpy.typing import ArrayLike
 
-from oddspan.alarms.views import AlarmViews
 from oddspan.api.holdings import Holding
 from oddspan.api.mesh import MeshSource
 from oddspan.detect.exact import Ints
 from oddspan.errors import DecodeError
+from oddspan.history.views import AlarmViews
 from oddspan.mesh.gateway.chart import Chart, Measured, chart_of
 from oddspan.mesh.gateway.logbook import Parents
-from oddspan.mesh.wire import Deposit
+from oddspan.protocol.wire import Deposit
 from oddspan.site.model import Site
 
 _KEPT_SENSORS: Final = 120_000
@@ -51,7 +51,7 @@ class Atlas:
         """`round` is the last saved one, or -1."""
         self.site, self.views, self.round, self._holdings = site, views.of(site), round, holdings
         own = {mesh: each.deposit for mesh, each in holdings.items() if each.deposit}
-        # The routes of a deputy's ward lead through its other meshes.
+        # The routes of a deputy's adopted mesh lead through its other meshes.
         deposits = {mesh: each for each in own.values() for mesh in each.meshes if mesh < site.gateways} | own
         self.charts = {mesh: chart for mesh, each in deposits.items() if (chart := cache.of(each))}
         gateways = site.sensors + np.arange(site.gateways)
@@ -63,10 +63,10 @@ class Atlas:
         return Parents(*(None if n is None else gateways.get(n, n if n < sensors else None) for n in parents))
 
     def meshes_of(self, sensors: ArrayLike) -> Ints:
-        """Their homes, but for a lodger the mesh that has taken it in."""
+        """Their homes, but for a foreign sensor the mesh that has taken it in."""
         meshes = np.array(self.site.home_of(sensors), np.int64)
         for mesh, chart in self.charts.items():
-            meshes[np.isin(sensors, chart.lodgers)] = mesh
+            meshes[np.isin(sensors, chart.foreign_sensors)] = mesh
         return meshes
 
     def charts_of(self, sensors: Ints) -> list[Chart | None]:
@@ -75,7 +75,7 @@ class Atlas:
     @cached_property
     def parents(self) -> dict[int, Parents]:
         served = [(chart, self.site.members(mesh).tolist()) for mesh, chart in self.charts.items()]
-        served += [(chart, chart.lodgers) for chart in self.charts.values()]
+        served += [(chart, chart.foreign_sensors) for chart in self.charts.values()]
         return {
             sensor: self.numbered(chart.parents[sensor])
             for chart, sensors in served

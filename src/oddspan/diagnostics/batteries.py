@@ -17,8 +17,8 @@ from oddspan.api.models import Place
 from oddspan.detect.exact import Ints
 from oddspan.diagnostics.atlas import Atlas
 from oddspan.diagnostics.log_facts import LogFacts
-from oddspan.mesh.battery import LOW_PARTS, PARTS, report_step_uc, spent_between
 from oddspan.mesh.planner.wear import SHIFT_ROUNDS
+from oddspan.protocol.battery import LOW_PARTS, PARTS, report_step_uc, spent_between
 
 MOST_SURPRISE: Final = 8
 """No sensor is taken to spend over so many times what is known of it. A new gateway's reckoning has been

@@ -7,8 +7,6 @@ from typing import Final, Protocol, TypeVar
 
 import numpy as np
 
-from oddspan.alarms.index import AlarmIndex
-from oddspan.alarms.views import AlarmViews
 from oddspan.api.backend import Backend, Unavailable
 from oddspan.api.mesh import BatteryForecast, BatteryForecasts, MeshLink, MeshLinks, MeshRoutes, Missing
 from oddspan.detect.exact import Ints
@@ -18,6 +16,8 @@ from oddspan.diagnostics.links import LinkTable, described, routes_of
 from oddspan.diagnostics.log_facts import LogFacts
 from oddspan.diagnostics.missing import Absentees
 from oddspan.errors import UserError
+from oddspan.history.index import AlarmIndex
+from oddspan.history.views import AlarmViews
 from oddspan.log.decision import revision_of
 from oddspan.site.links import Links
 from oddspan.site.model import Site
@@ -147,7 +147,7 @@ class Inspector:
             holdings = {
                 mesh: each
                 for mesh, each in held.items()
-                if mesh in asked or ((chart := self._charts.of(each.deposit)) and chart.lodgers)
+                if mesh in asked or ((chart := self._charts.of(each.deposit)) and chart.foreign_sensors)
             }
             # A generated site gives every sensor a home.
             parts = [site.members(mesh) for mesh in meshes if mesh != _HOMELESS or not site.settings.bridge]

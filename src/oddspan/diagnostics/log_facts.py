@@ -5,9 +5,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.judge import ChargeReport
 from oddspan.detect.exact import Ints
+from oddspan.history.index import AlarmIndex
 
 
 class LogFacts(NamedTuple):

@@ -18,7 +18,7 @@ from oddspan.api.models import Battery
 from oddspan.detect.exact import Ints
 from oddspan.diagnostics.atlas import Atlas, share, way_of
 from oddspan.diagnostics.log_facts import LogFacts
-from oddspan.mesh.battery import LOW_PARTS
+from oddspan.protocol.battery import LOW_PARTS
 
 TOGETHER_ROUNDS: Final = 2
 """A fault in the middle of a round takes some sensors from that round, and the rest from the next."""

@@ -13,7 +13,7 @@ from oddspan.exceedances.register import ReadSoFar, Register
 from oddspan.exceedances.rule import ALL, NO_ROUND, LimitVerdict, OverrunFinder, Pacing, Passing, bits_of
 from oddspan.exceedances.shown import shown
 from oddspan.log.decision import ranges
-from oddspan.site.settings import AlarmSettings
+from oddspan.settings.schema import AlarmSettings
 
 _BATCH: Final = 1000
 

@@ -11,10 +11,6 @@ from typing import Final
 
 import msgspec
 
-from oddspan.alarms import snapshot
-from oddspan.alarms.index import AlarmIndex
-from oddspan.alarms.review import Review
-from oddspan.alarms.views import AlarmViews
 from oddspan.api.downloads import Downloads
 from oddspan.api.fetches import FetchViews
 from oddspan.api.long import whole
@@ -27,6 +23,11 @@ from oddspan.api.trends import with_histograms
 from oddspan.errors import UserError
 from oddspan.exceedances import register
 from oddspan.exceedances.from_log import LogExceedances
+from oddspan.history import snapshot
+from oddspan.history.index import AlarmIndex
+from oddspan.history.review import Review
+from oddspan.history.views import AlarmViews
+from oddspan.legacy.convert import LogConversion
 from oddspan.log.database import StoreError
 from oddspan.log.decision import time_of
 from oddspan.log.fetches import HISTORY, SNAPSHOT, histories_of
@@ -34,7 +35,6 @@ from oddspan.log.late import LATE
 from oddspan.log.reader import StoreReader
 from oddspan.log.record import RoundRecord
 from oddspan.log.revisions import read_history, read_revisions
-from oddspan.migration.convert import LogConversion
 from oddspan.site.history import History
 from oddspan.site.load import open_files
 from oddspan.site.model import Site

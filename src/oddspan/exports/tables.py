@@ -237,7 +237,7 @@ def write_csv(path: Path, columns: dict[str, type], table: Iterable[Row]) -> Non
 
 
 def write_parquet(path: Path, columns: dict[str, type], table: Iterable[Row]) -> None:
-    from oddspan.site.parts import write_parts
+    from oddspan.readings.parts import write_parts
 
     remaining = iter(table)
     batches = iter(lambda: list(islice(remaining, _PART_ROWS)), [])

@@ -13,8 +13,8 @@ from typing import Final, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from oddspan.site.formats.times import SECOND_US, Times, as_datetime
-from oddspan.site.settings import how_to_set
+from oddspan.readings.times import SECOND_US, Times, as_datetime
+from oddspan.settings.schema import how_to_set
 
 AHEAD_US: Final = 300 * SECOND_US
 """A logger's clock may be so far ahead. One record from further on would make all that follow late."""

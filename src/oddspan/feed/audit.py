@@ -7,10 +7,10 @@ round, and judges all that it has and the log lacks.
 import numpy as np
 
 from oddspan.feed.cells import RoundRecords, packed
-from oddspan.feed.spool import Era, FeedSpool
-from oddspan.port.fed import LogEntry, LogPage
-from oddspan.port.messages import Saved
-from oddspan.port.names import merged
+from oddspan.feed.spool import FeedSpool, RevisionInterval
+from oddspan.protocol.fed import LogEntry, LogPage
+from oddspan.protocol.messages import Saved
+from oddspan.protocol.names import merged
 from oddspan.site.history import History
 from oddspan.site.model import within
 
@@ -23,7 +23,9 @@ def begin(spool: FeedSpool, last_loss: int) -> None:
 
 
 def begin_outrun(spool: FeedSpool, cells: RoundRecords, last: Saved) -> None:
-    """For an old copy of a spool. Only the log knows the eras since, and if the clock has been set back."""
+    """For an old copy of a spool. Only the log knows the revision intervals since, and if the clock has
+    been set back.
+    """
     state, place = spool.state, _place(cells, last[1])
     state.head, state.reached, state.uncharted = None, 0, None
     state.newest = min(state.newest, place)
@@ -41,13 +43,18 @@ def take(spool: FeedSpool, cells: RoundRecords, history: History, page: LogPage,
             _cover(spool, cells, history, entry, _place(cells, entry.time_ms))
     _note_clocks(spool, cells, page)
     if not state.reached:
-        # A spool that has judged rounds knows their eras, and those of the rounds that the log has lost.
-        state.eras = _with_eras(state.eras if page.asked[0] else [], cells, history, page)
+        # A spool that has judged rounds knows their revision intervals, and those of the rounds that the
+        # log has lost.
+        state.revision_intervals = _with_revision_intervals(
+            state.revision_intervals if page.asked[0] else [], cells, history, page
+        )
     for entry in page.rounds[-1:]:
         # No round may follow it under an earlier revision.
-        place, digests = _place(cells, entry.time_ms or 0), [digest for _, digest in state.eras]
+        place, digests = _place(cells, entry.time_ms or 0), [digest for _, digest in state.revision_intervals]
         begun = digests.index(own) + 1 if (own := _digest(history, entry)) in digests else 0
-        state.eras = [(min(first, place), x) for first, x in state.eras[:begun]] + state.eras[begun:]
+        state.revision_intervals = [
+            (min(first, place), x) for first, x in state.revision_intervals[:begun]
+        ] + state.revision_intervals[begun:]
     db.executemany("INSERT OR IGNORE INTO logged_late VALUES (?)", [(each.digest,) for each in page.late])
     late = [(_place(cells, each.time_ms or 0), each.digest) for each in page.late]
     db.executemany("INSERT OR IGNORE INTO late VALUES (?, ?)", late)
@@ -60,22 +67,26 @@ def take(spool: FeedSpool, cells: RoundRecords, history: History, page: LogPage,
 
 
 def _add_inherited(spool: FeedSpool, cells: RoundRecords, history: History, head: int) -> None:
-    """The last era of 0.4.0, if the log has lost all its rounds."""
+    """The last revision interval of 0.4.0, if the log has lost all its rounds."""
     saved_ms, digest = spool.recall("last saved", tuple[int, bytes]) or (0, b"")
     place = (1000 * saved_ms - cells.time_us(0)) // cells.round_us + 1
     earlier = history.digests[: history.digests.index(digest)] if digest in history.digests else ()
-    if spool.state.eras and spool.state.eras[-1][1] in earlier:
-        spool.state.eras.append((max(place, head), digest))
+    if spool.state.revision_intervals and spool.state.revision_intervals[-1][1] in earlier:
+        spool.state.revision_intervals.append((max(place, head), digest))
 
 
 def chart(spool: FeedSpool, cells: RoundRecords, history: History, page: LogPage) -> None:
-    """Learns the eras before the spool's own. Only late verdicts on those rounds wait for it."""
+    """Learns the revision intervals before the spool's own. Only late verdicts on those rounds wait."""
     _note_clocks(spool, cells, page)
     state = spool.state
     assert state.uncharted
     read, first = state.uncharted
-    earlier = _with_eras([each for each in state.eras if each[0] < first], cells, history, page)
-    state.eras = [x for x in earlier if x[0] < first] + [x for x in state.eras if x[0] >= first]
+    earlier = _with_revision_intervals(
+        [each for each in state.revision_intervals if each[0] < first], cells, history, page
+    )
+    state.revision_intervals = [x for x in earlier if x[0] < first] + [
+        x for x in state.revision_intervals if x[0] >= first
+    ]
     state.uncharted = (read + len(page.rounds), first) if page.rounds else None
 
 
@@ -110,13 +121,15 @@ def _cover(spool: FeedSpool, cells: RoundRecords, history: History, entry: LogEn
     spool.db.execute("REPLACE INTO logged VALUES (?, ?)", row)
 
 
-def _with_eras(eras: list[Era], cells: RoundRecords, history: History, page: LogPage) -> list[Era]:
+def _with_revision_intervals(
+    revision_intervals: list[RevisionInterval], cells: RoundRecords, history: History, page: LogPage
+) -> list[RevisionInterval]:
     for entry in page.rounds:
         digest = _digest(history, entry)
-        if entry.time_ms is not None and (not eras or eras[-1][1] != digest):
+        if entry.time_ms is not None and (not revision_intervals or revision_intervals[-1][1] != digest):
             place = _place(cells, entry.time_ms)
-            eras = [*(each for each in eras if each[0] < place), (place, digest)]
-    return eras
+            revision_intervals = [*(each for each in revision_intervals if each[0] < place), (place, digest)]
+    return revision_intervals
 
 
 def _end(spool: FeedSpool, cells: RoundRecords, last: Saved | None) -> None:

@@ -15,10 +15,10 @@ from oddspan.feed import extremes, rivals
 from oddspan.feed.lateness import Lateness
 from oddspan.feed.notices import Notices
 from oddspan.feed.spool import FeedSpool, Layer
-from oddspan.site.formats.timeline import Timeline
-from oddspan.site.formats.times import SECOND_US, Times, as_datetime
+from oddspan.readings.timeline import Timeline
+from oddspan.readings.times import SECOND_US, Times, as_datetime
+from oddspan.settings.schema import SLOTS_PER_SECOND
 from oddspan.site.model import Site
-from oddspan.site.settings import SLOTS_PER_SECOND
 
 KEPT_BYTES: Final = 256 << 20
 """Of judged rounds' records, among which late ones are judged."""

@@ -17,7 +17,7 @@ from stat import S_ISREG
 from typing import Final, NamedTuple
 
 from oddspan.feed.spool import FeedSpool, Layer
-from oddspan.site.settings import Declaration
+from oddspan.settings.schema import Declaration
 
 KEPT_NAMES: Final = 1 << 16
 _PACKING: Final = r"(\.(gz|bz2|xz))?"

@@ -17,11 +17,11 @@ from oddspan.feed.propose import ProposedForm
 from oddspan.feed.rosters import LiveRoster
 from oddspan.feed.spool import FILE_ROWS, MESSAGE, FeedSpool, Piece
 from oddspan.feed.text import A_STAMP, first_of_a_table, lines_of
-from oddspan.site.formats.columns import role, sensor_and_unit
-from oddspan.site.formats.logger_file import logger_of
-from oddspan.site.formats.numerals import is_number
-from oddspan.site.formats.text import of_a_record, split_row
-from oddspan.site.settings import Declaration, how_to_set
+from oddspan.readings.columns import role, sensor_and_unit
+from oddspan.readings.logger_file import logger_of
+from oddspan.readings.numerals import is_number
+from oddspan.readings.text import of_a_record, split_row
+from oddspan.settings.schema import Declaration, how_to_set
 
 OPENING_LINES: Final = 200
 OPENING_CHARS: Final = 1 << 17

@@ -7,11 +7,11 @@ import numpy as np
 from msgspec import structs
 from numpy.typing import NDArray
 
+from oddspan.detect.distances import distance_table
 from oddspan.detect.exact import StepOutlier, StepVerdict, ranked
 from oddspan.detect.limits import StepBreach, breach_of, excess_of
 from oddspan.log.decision import LACKS_RECORDS, PEAKS, Band, Decision, Explanation, Status
 from oddspan.log.values import encode_columns
-from oddspan.site.distances import distance_table
 from oddspan.site.model import Channel, Site, ranges_of
 
 BANDS: Final = 96

@@ -19,20 +19,20 @@ from oddspan.errors import UserError
 from oddspan.feed.meanings import Cell, HabitsOf, Moment, NumberReader, TimeReader
 from oddspan.feed.rosters import Bearers, LiveRoster
 from oddspan.feed.spool import Layer
-from oddspan.site.formats.columns import role, sensor_and_unit, temperature_unit
-from oddspan.site.formats.logger_file import FP2_LIMIT, LONG_NAN, field_names
-from oddspan.site.formats.markers import Markers
-from oddspan.site.formats.roster import Index
-from oddspan.site.formats.sources import joined_time
-from oddspan.site.formats.text import shown
-from oddspan.site.formats.times import SECOND_US
-from oddspan.site.formats.units import (
+from oddspan.readings.columns import role, sensor_and_unit, temperature_unit
+from oddspan.readings.logger_file import FP2_LIMIT, LONG_NAN, field_names
+from oddspan.readings.markers import Markers
+from oddspan.readings.roster import Index
+from oddspan.readings.sources import joined_time
+from oddspan.readings.text import shown
+from oddspan.readings.times import SECOND_US
+from oddspan.readings.units import (
     is_other_than_celsius,
     known_units,
     require_one_unit,
     units_among,
 )
-from oddspan.site.settings import SLOTS_PER_SECOND, Declaration, ReadingsSettings, how_to_add, how_to_set
+from oddspan.settings.schema import SLOTS_PER_SECOND, Declaration, ReadingsSettings, how_to_add, how_to_set
 
 KEPT_PLANS: Final = 1 << 17
 NEAR: Final = 10

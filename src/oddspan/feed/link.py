@@ -11,13 +11,13 @@ from oddspan.feed.recall import Recalls
 from oddspan.feed.spool import FeedSpool, draw_id
 from oddspan.net.config import Cluster
 from oddspan.net.transport import Handler
-from oddspan.port.client import PortClient
-from oddspan.port.fed import Fed, FedVerdict
-from oddspan.port.kept import KeptRevisions
-from oddspan.port.messages import GatewayToStation, StationToGateway
-from oddspan.port.names import Names
-from oddspan.port.revisions import lent
-from oddspan.port.uplink import Uplink
+from oddspan.net.uplink import Uplink
+from oddspan.protocol.client import PortClient
+from oddspan.protocol.fed import Fed, FedVerdict
+from oddspan.protocol.kept import KeptRevisions
+from oddspan.protocol.messages import GatewayToStation, StationToGateway
+from oddspan.protocol.names import Names
+from oddspan.protocol.revisions import lent
 from oddspan.site.history import History, SiteRevision
 from oddspan.site.model import Site
 

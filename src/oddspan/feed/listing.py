@@ -9,7 +9,7 @@ from typing import Final
 from oddspan.feed.globs import Files, Listed, Rank, Watch, glob_of, is_named, kind_of, unnumbered, unrotated
 from oddspan.feed.sources import Wiring, is_a_glob, layer_of
 from oddspan.feed.spool import FeedSpool, Layer
-from oddspan.site.brokers import Broker
+from oddspan.settings.brokers import Broker
 
 Key = tuple[int, str]
 """A layer and an absolute path. One file may give both readings and temperatures."""

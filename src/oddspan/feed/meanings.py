@@ -17,12 +17,12 @@ from oddspan.errors import UserError
 from oddspan.feed.ahead import AHEAD_US
 from oddspan.feed.habits import Habits
 from oddspan.feed.repeated_hour import nears_autumn
-from oddspan.site.formats.clock import read_stamps
-from oddspan.site.formats.dates import proved_order
-from oddspan.site.formats.numerals import SET_MARK, BadNumber, Numerals, is_number
-from oddspan.site.formats.text import shown
-from oddspan.site.formats.times import SECOND_US, BadStamp, as_us, zone_of
-from oddspan.site.settings import DATE_ORDERS, ReadingsSettings, how_to_set
+from oddspan.readings.clock import read_stamps
+from oddspan.readings.dates import proved_order
+from oddspan.readings.numerals import SET_MARK, BadNumber, Numerals, is_number
+from oddspan.readings.text import shown
+from oddspan.readings.times import SECOND_US, BadStamp, as_us, zone_of
+from oddspan.settings.schema import DATE_ORDERS, ReadingsSettings, how_to_set
 
 UNSET_US: Final = 10**15
 """September 2001. A clock that has not been set counts from 1970, 1980 or 2000."""

@@ -13,8 +13,8 @@ from oddspan.errors import UserError
 from oddspan.feed.layout import Header
 from oddspan.feed.meanings import Cell
 from oddspan.feed.presets import PRESETS, Record
-from oddspan.site.formats.text import shown
-from oddspan.site.settings import Declaration
+from oddspan.readings.text import shown
+from oddspan.settings.schema import Declaration
 
 TOPIC: Final = "_topic"
 """Under this key, expressions find the levels of the message's topic, or of its file's path."""

@@ -25,7 +25,7 @@ from oddspan.errors import UserError
 from oddspan.feed.notices import Notices
 from oddspan.feed.sources import FeedOptions, Wiring, tls_context
 from oddspan.feed.spool import MESSAGE, FeedSpool, Layer, Piece, Session
-from oddspan.site.brokers import Broker
+from oddspan.settings.brokers import Broker
 
 KEEPALIVE_S: Final = 1200
 """The client gives up on a ping after so long, though its answer may only wait behind a long message."""

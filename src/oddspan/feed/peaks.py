@@ -18,11 +18,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from oddspan.feed.cells import OpenRound, RoundRecords
-from oddspan.feed.eras import Eras, Gauging
 from oddspan.feed.extremes import Sides, extremes_at, pack_sides, unpack_sides
+from oddspan.feed.revision_intervals import Gauging, RevisionIntervals
 from oddspan.feed.spool import FeedSpool
 from oddspan.log.decision import Decision
-from oddspan.site.formats.times import SECOND_US
+from oddspan.readings.times import SECOND_US
 
 _SIGNS: Final = np.array([[-1], [1]])
 _REMEMBERED_ROUNDS: Final = 64
@@ -34,8 +34,15 @@ Passed = NDArray[np.bool_]
 class LimitWatch:
     """Under one history. A value counts outwards here: a low one as its steps' negative."""
 
-    def __init__(self, spool: FeedSpool, cells: RoundRecords, eras: Eras, usual_s: float) -> None:
-        self._db, self._cells, self._eras, self._usual_s = spool.db, cells, eras, usual_s
+    def __init__(
+        self, spool: FeedSpool, cells: RoundRecords, revision_intervals: RevisionIntervals, usual_s: float
+    ) -> None:
+        self._db, self._cells, self._revision_intervals, self._usual_s = (
+            spool.db,
+            cells,
+            revision_intervals,
+            usual_s,
+        )
         self._due_s: dict[int, float] = {}
         """By place, when each open round with a record beyond a limit stops waiting."""
         self._urged: dict[tuple[int, bool], set[tuple[int, int, int]]] = {}
@@ -48,7 +55,10 @@ class LimitWatch:
         cells = self._cells
         for place in nlargest(most, cells.stirred):
             cells.stirred.remove(place)
-            if self._eras.at(place).has_limits and (this := cells.load(place)).opened_s is not None:
+            if (
+                self._revision_intervals.at(place).has_limits
+                and (this := cells.load(place)).opened_s is not None
+            ):
                 passed = self._passed(this) & ~this.covered
                 if self._is_urgent(place, passed, False):
                     self._due_s[place] = 0
@@ -73,9 +83,13 @@ class LimitWatch:
 
     def _judge(self, place: int, may_wait: bool, send: Callable[[int, Decision], bytes]) -> bool:
         this, (shown, _), verdicts = self._cells.load(place), self._kept(place), list[Decision]()
-        before = self._kept(place - 1)[1] if self._eras.at(place - 1) is self._eras.at(place) else np.nan
+        before = (
+            self._kept(place - 1)[1]
+            if self._revision_intervals.at(place - 1) is self._revision_intervals.at(place)
+            else np.nan
+        )
         run, unshown = np.full_like(shown, np.nan), np.zeros((2, 2, self._cells.width), bool)
-        for gauging, _, whose in self._eras.hearings(this):
+        for gauging, _, whose in self._revision_intervals.hearings(this):
             own, peaks = (np.where(whose & this.covered, x, np.nan) for x in self._outwards(this, gauging))
             furthest, known = np.fmax(own, peaks), np.fmax(own, shown)
             is_beyond = np.asarray(gauging.passed(furthest).any(axis=1))
@@ -109,7 +123,7 @@ class LimitWatch:
         return _SIGNS * gauging.steps(this), _SIGNS * np.array(others)
 
     def _passed(self, this: OpenRound) -> Passed:
-        gauging = self._eras.at(this.place)
+        gauging = self._revision_intervals.at(this.place)
         return gauging.passed(np.fmax(*self._outwards(this, gauging)))
 
     def _is_urgent(self, place: int, passed: Passed, as_peaks: bool) -> bool:
@@ -119,7 +133,10 @@ class LimitWatch:
         sides, limits, columns = np.nonzero(passed & ~self._passed(self._cells.load(place - 1)))
         kinds = {
             *zip(
-                sides.tolist(), limits.tolist(), self._eras.at(place).channels[columns].tolist(), strict=True
+                sides.tolist(),
+                limits.tolist(),
+                self._revision_intervals.at(place).channels[columns].tolist(),
+                strict=True,
             )
         }
         urged = self._urged.pop(key := (place, as_peaks), set())

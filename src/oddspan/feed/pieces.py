@@ -24,7 +24,6 @@ from msgspec import msgpack
 
 from oddspan.errors import UserError
 from oddspan.feed.ahead import AheadRecords
-from oddspan.feed.eras import Eras
 from oddspan.feed.habits import Habits, Loggers
 from oddspan.feed.heads import Head, Heads, Opening
 from oddspan.feed.held import Held, Stage
@@ -36,15 +35,16 @@ from oddspan.feed.notices import Notices, gist_of
 from oddspan.feed.pins import Pins
 from oddspan.feed.propose import NO_TIME
 from oddspan.feed.repeated_hour import AutumnHours, Passage
+from oddspan.feed.revision_intervals import RevisionIntervals
 from oddspan.feed.rosters import LiveRoster
 from oddspan.feed.sources import Wiring
 from oddspan.feed.spool import FILE_ROWS, MESSAGE, Piece
 from oddspan.feed.text import A_STAMP, lines_of
-from oddspan.site.formats.numerals import NOT_A_NUMBER, is_number
-from oddspan.site.formats.text import as_text, shown
-from oddspan.site.formats.times import SECOND_US
-from oddspan.site.settings import JSON_FORMATS, Declaration, how_to_add, how_to_set
-from oddspan.site.temperatures import reworded
+from oddspan.readings.numerals import NOT_A_NUMBER, is_number
+from oddspan.readings.temperatures import reworded
+from oddspan.readings.text import as_text, shown
+from oddspan.readings.times import SECOND_US
+from oddspan.settings.schema import JSON_FORMATS, Declaration, how_to_add, how_to_set
 
 STEP_BYTES: Final = {Stage.NEW: 1 << 20, Stage.AGAIN: 1 << 16}
 TIDY_S: Final = 600.0
@@ -111,12 +111,20 @@ class PieceReader:
     """Under one history. `shares_warmth` says whether the feed lacks a source of temperatures."""
 
     def __init__(
-        self, eras: Eras, wiring: Wiring, notices: Notices, held: Held, shares_warmth: Callable[[], bool]
+        self,
+        revision_intervals: RevisionIntervals,
+        wiring: Wiring,
+        notices: Notices,
+        held: Held,
+        shares_warmth: Callable[[], bool],
     ) -> None:
-        spool, roster = eras.spool, LiveRoster(eras.sites)
+        spool, roster = revision_intervals.spool, LiveRoster(revision_intervals.sites)
         self._db, self._held, self._notices, self._roster = spool.db, held, notices, roster
         self._pins = Pins(spool, roster, wiring, shares_warmth)
-        self._heads, self._intake = Heads(spool, self._pins, roster), RowIntake(eras, roster, notices)
+        self._heads, self._intake = (
+            Heads(spool, self._pins, roster),
+            RowIntake(revision_intervals, roster, notices),
+        )
         self._loggers, self._autumn = Loggers(spool), AutumnHours(spool)
         self._tidy_s = 0.0
 

@@ -20,7 +20,7 @@ from oddspan.feed.rosters import LiveRoster
 from oddspan.feed.sources import Wiring
 from oddspan.feed.spool import MESSAGE, FeedSpool, Layer, Piece
 from oddspan.feed.text import A_STAMP
-from oddspan.site.settings import Declaration, as_toml
+from oddspan.settings.schema import Declaration, as_toml
 
 log = logging.getLogger(__name__)
 

@@ -10,7 +10,7 @@ from typing import Any, Final, NamedTuple
 from msgspec import structs
 
 from oddspan.errors import UserError
-from oddspan.site.settings import Declaration
+from oddspan.settings.schema import Declaration
 
 _RELATIVE_S: Final = 2**28
 """A time of SenML below this counts from the present."""

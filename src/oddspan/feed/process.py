@@ -35,16 +35,16 @@ from oddspan.feed.rounds import Rounds
 from oddspan.feed.sources import FeedOptions, Wiring, require_feedable
 from oddspan.feed.spool import FILE, FeedSpool
 from oddspan.net.config import Cluster
-from oddspan.port.messages import StationToGateway
-from oddspan.port.names import Names
+from oddspan.protocol.messages import StationToGateway
+from oddspan.protocol.names import Names
+from oddspan.readings.times import SECOND_US, as_datetime, as_us
 from oddspan.runtime.files import exclusive
 from oddspan.runtime.process import run_process
 from oddspan.runtime.steady import boot_id, steady_s
-from oddspan.site.formats.times import SECOND_US, as_datetime, as_us
+from oddspan.settings.schema import Declaration
 from oddspan.site.history import History
 from oddspan.site.load import load_site
 from oddspan.site.model import Site
-from oddspan.site.settings import Declaration
 
 log = logging.getLogger(__name__)
 
@@ -193,13 +193,19 @@ class Feed:
         self.notices.forget()
         self._digest = history.digests[-1]
         state, saved_ms = self._spool.state, history.revisions[-1].saved_ms or 0
-        knew_eras = bool(state.eras)
+        knew_revision_intervals = bool(state.revision_intervals)
         self._rewire(history.site.settings.sources)
         self._chart(history)
-        if state.head and not knew_eras and 1000 * saved_ms >= self._rounds.cells.time_us(state.head):
+        if (
+            state.head
+            and not knew_revision_intervals
+            and 1000 * saved_ms >= self._rounds.cells.time_us(state.head)
+        ):
             audit.begin(self._spool, state.last_loss)  # Only the log knows which revision 0.4.0 had.
         elif state.asks:
-            audit.begin(self._spool, state.last_loss)  # The eras that it had read have just been dropped.
+            audit.begin(
+                self._spool, state.last_loss
+            )  # The revision intervals that it had read have just been dropped.
         self._held.again()
 
     def _rewire(self, declared: tuple[Declaration, ...]) -> None:
@@ -219,8 +225,10 @@ class Feed:
 
     def _chart(self, history: History) -> None:
         self._rounds.revise(history, self._heard_s)
-        eras = self._rounds.eras
-        self._pieces = PieceReader(eras, self._wiring, self.notices, self._held, self._lacks_warmth)
+        revision_intervals = self._rounds.revision_intervals
+        self._pieces = PieceReader(
+            revision_intervals, self._wiring, self.notices, self._held, self._lacks_warmth
+        )
 
     def _ways_to_miss(self) -> list[str]:
         """How records may have got lost while it was away."""

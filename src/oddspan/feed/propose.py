@@ -15,15 +15,15 @@ from oddspan.feed.messages import TOPIC
 from oddspan.feed.rosters import LiveRoster
 from oddspan.feed.spool import Layer
 from oddspan.feed.text import A_STAMP
-from oddspan.site.formats.columns import is_temperature, role, sensor_and_unit, temperature_unit
-from oddspan.site.formats.logger_file import CLOCKS, LAYOUT, field_names, logger_of
-from oddspan.site.formats.numerals import is_empty, is_number
-from oddspan.site.formats.sheet import SEPARATORS
-from oddspan.site.formats.sources import CsvSource
-from oddspan.site.formats.text import heading, logger_format, shown, split_row
-from oddspan.site.formats.units import is_other_than_celsius
+from oddspan.readings.columns import is_temperature, role, sensor_and_unit, temperature_unit
+from oddspan.readings.logger_file import CLOCKS, LAYOUT, field_names, logger_of
+from oddspan.readings.numerals import is_empty, is_number
+from oddspan.readings.sheet import SEPARATORS
+from oddspan.readings.sources import CsvSource
+from oddspan.readings.text import heading, logger_format, shown, split_row
+from oddspan.readings.units import is_other_than_celsius
+from oddspan.settings.schema import Declaration, ReadingsSettings, how_to_set
 from oddspan.site.held import HeldFile
-from oddspan.site.settings import Declaration, ReadingsSettings, how_to_set
 
 FORM: Final = 'send {"sensor": "H1", "value": 601.2, "time": "2027-03-02T08:50:30Z"}'
 NO_TIME: Final = f"has no time, so it may have waited at the broker for any length of time; {FORM}"

@@ -7,7 +7,7 @@ import numpy as np
 from oddspan.feed.cells import OpenRound, RoundRecords
 from oddspan.log.decision import Decision
 from oddspan.log.values import values_of
-from oddspan.port.fed import RECALLED_LATE, Recalled
+from oddspan.protocol.fed import RECALLED_LATE, Recalled
 from oddspan.site.model import Site, within
 
 Recalls = tuple[int, list[bytes]]

@@ -11,8 +11,8 @@ from itertools import takewhile
 from msgspec import Struct, msgpack, structs
 
 from oddspan.feed.spool import FeedSpool
-from oddspan.port.kept import KeptRevisions
-from oddspan.port.revisions import slim, whole
+from oddspan.protocol.kept import KeptRevisions
+from oddspan.protocol.revisions import slim, whole
 from oddspan.site.history import History, SiteRevision, digest_after
 
 
@@ -63,7 +63,7 @@ class RevisionCopy:
         if content.log != state.log or not content.revisions:
             return
         *earlier, last = content.revisions
-        if last.saved_ms is None and not state.eras:
+        if last.saved_ms is None and not state.revision_intervals:
             last = structs.replace(last, saved_ms=round(1000 * kept.written_s))
             self._spool.remember("last saved", (last.saved_ms, content.digests[-1]))
         self._store(content.digests, [None, *earlier, last])
@@ -136,4 +136,6 @@ class RevisionCopy:
                 renamed = history.digests[twin], self._digests[revision.number]
                 self._db.execute("UPDATE OR REPLACE labels SET digest = ? WHERE digest = ?", renamed)
         state = self._spool.state
-        state.eras = [(first, names.get(digest, digest)) for first, digest in state.eras]
+        state.revision_intervals = [
+            (first, names.get(digest, digest)) for first, digest in state.revision_intervals
+        ]

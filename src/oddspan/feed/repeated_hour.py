@@ -11,7 +11,7 @@ from typing import Final, NamedTuple
 
 from oddspan.feed.ahead import AHEAD_US
 from oddspan.feed.spool import FeedSpool
-from oddspan.site.formats.times import SECOND_US, as_datetime
+from oddspan.readings.times import SECOND_US, as_datetime
 
 _DAY_US: Final = 86_400 * SECOND_US
 _KEPT_US: Final = 300 * _DAY_US

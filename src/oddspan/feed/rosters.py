@@ -8,7 +8,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from oddspan.site.formats.roster import Index
+from oddspan.readings.roster import Index
 from oddspan.site.model import Site
 
 Bearers = tuple[int, ...]

@@ -10,7 +10,6 @@ from msgspec import msgpack, structs
 
 from oddspan.errors import UserError
 from oddspan.feed.cells import RoundRecords
-from oddspan.feed.eras import Eras
 from oddspan.feed.habits import Habits
 from oddspan.feed.heads import OPENING_LINES
 from oddspan.feed.held import Held, Stage, by_cause
@@ -19,16 +18,17 @@ from oddspan.feed.notices import Notices
 from oddspan.feed.pieces import PieceReader
 from oddspan.feed.presets import PRESETS, Record
 from oddspan.feed.propose import Proposer
+from oddspan.feed.revision_intervals import RevisionIntervals
 from oddspan.feed.rosters import LiveRoster
 from oddspan.feed.sources import FeedOptions, Wiring, layer_of
 from oddspan.feed.spool import MESSAGE, FeedSpool, Piece
 from oddspan.feed.text import lines_of
-from oddspan.site.formats.columns import role, temperature_unit
-from oddspan.site.formats.text import as_text
-from oddspan.site.formats.times import SECOND_US
+from oddspan.readings.columns import role, temperature_unit
+from oddspan.readings.text import as_text
+from oddspan.readings.times import SECOND_US
+from oddspan.settings.schema import JSON_FORMATS, Declaration
 from oddspan.site.history import History
 from oddspan.site.model import Site
-from oddspan.site.settings import JSON_FORMATS, Declaration
 
 SAMPLE_CHARS: Final = 1 << 20
 
@@ -149,9 +149,12 @@ class SourceSample:
         with TemporaryDirectory() as folder, closing(FeedSpool(Path(folder))) as spool:
             notices, now_s = Notices(), time.time()
             (cells := RoundRecords(spool, notices, now_s)).revise(self._site)
-            eras, held = Eras(spool, History.begin(self._site), cells, now_s), Held(spool, notices)
+            revision_intervals, held = (
+                RevisionIntervals(spool, History.begin(self._site), cells, now_s),
+                Held(spool, notices),
+            )
             wiring = Wiring(FeedOptions(()), [declared], self._site.folder)
-            reader = PieceReader(eras, wiring, notices, held, lambda: True)
+            reader = PieceReader(revision_intervals, wiring, notices, held, lambda: True)
             stream, body = MESSAGE if self._is_a_message else 1, self._text.encode("utf-8-sig")
             spool.add(Piece(self._layer, self._origin, stream, 1, body, wiring.source_of(declared)))
             taken, _ = reader.read(Stage.NEW, round(now_s * SECOND_US), True)

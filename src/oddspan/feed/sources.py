@@ -18,10 +18,10 @@ from paho.mqtt.client import topic_matches_sub
 from oddspan.errors import UserError
 from oddspan.feed.spool import Layer
 from oddspan.runtime.files import write_whole
-from oddspan.site.brokers import Broker
+from oddspan.settings.brokers import Broker
+from oddspan.settings.schema import Declaration
 from oddspan.site.load import load_settings
 from oddspan.site.model import Site
-from oddspan.site.settings import Declaration
 
 PASSWORD: Final = "ODDSPAN_MQTT_PASSWORD"
 

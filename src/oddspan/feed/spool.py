@@ -19,7 +19,7 @@ from typing import Any, Final, NamedTuple, TypeVar
 from msgspec import Struct, field, msgpack
 
 from oddspan.errors import UserError
-from oddspan.port.names import CLOCK_BITS, Names, RoundName
+from oddspan.protocol.names import CLOCK_BITS, Names, RoundName
 
 FILE: Final = "feed.sqlite"
 FILE_ROWS: Final = 1 << 32
@@ -155,7 +155,7 @@ _SCHEMAS: Final = (
 """Each leads from the version before to its own. The first is that of 0.4.0."""
 
 
-Era = tuple[int, bytes]
+RevisionInterval = tuple[int, bytes]
 """The first place of a revision, and its digest."""
 _Kept = TypeVar("_Kept")
 
@@ -232,9 +232,11 @@ class FeedState(Struct):
     """The place of the next round."""
     reached: int = 0
     """The furthest that the head has been. A restore takes the head back."""
-    eras: list[Era] = []
+    revision_intervals: list[RevisionInterval] = field(default_factory=list, name="eras")
     uncharted: tuple[int, int] | None = None
-    """0.4.0 kept no eras. Until the log has told them: how many rounds are read, and where its own begin."""
+    """0.4.0 kept no revision intervals. Until the log has told them: how many rounds are read, and where
+    its own begin.
+    """
     newest: int = 0
     """The last place that has a reading."""
     newest_us: int = 0

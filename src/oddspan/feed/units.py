@@ -7,7 +7,7 @@ from typing import Final
 
 from oddspan.errors import UserError
 from oddspan.feed.spool import FeedSpool
-from oddspan.site.formats.units import known_units, require_one_unit, unit_of
+from oddspan.readings.units import known_units, require_one_unit, unit_of
 from oddspan.site.history import History
 
 KEPT_REVISIONS: Final = 16

@@ -17,7 +17,6 @@ import msgspec
 import numpy as np
 from msgspec import structs
 
-from oddspan.alarms.index import AlarmIndex
 from oddspan.api.models import Event
 from oddspan.api.times import readings_ms
 from oddspan.api.trends import with_histograms
@@ -25,6 +24,7 @@ from oddspan.errors import UserError
 from oddspan.exports.sources import write_run
 from oddspan.exports.stored import StoreSource
 from oddspan.feed.judge import CentralJudge, Floats
+from oddspan.history.index import AlarmIndex
 from oddspan.launch.run import START_TIME, publish
 from oddspan.launch.summary import summarize
 from oddspan.log.database import StoreError
@@ -34,9 +34,9 @@ from oddspan.log.replica import State
 from oddspan.log.revisions import notes_of
 from oddspan.log.store import Store, Write
 from oddspan.runtime.files import exclusive
+from oddspan.settings.values import no_readings
 from oddspan.site.history import History
 from oddspan.site.model import Site
-from oddspan.site.values import no_readings
 from oddspan.site.wired import WiredSensors
 
 BLOCK_READINGS: Final = 2**18

@@ -8,17 +8,17 @@ from pathlib import Path
 from msgspec import structs
 
 from oddspan.api.times import unix_ms
+from oddspan.downloads.bookmarks import RecordBookmarks
 from oddspan.errors import UserError
 from oddspan.launch.cluster import STATIONS
 from oddspan.log.database import StoreError
 from oddspan.log.reader import StoreReader
 from oddspan.log.tools import pending
 from oddspan.net.config import Cluster, host_name
-from oddspan.port.downloads import LogEnd, Stated
+from oddspan.protocol.downloads import LogEnd, Stated
 from oddspan.sim.host.checkpoint import Checkpoints
 from oddspan.sim.host.joining import Checksums, Joining
 from oddspan.sim.host.tally import FileTallies
-from oddspan.site.bookmarks import RecordBookmarks
 from oddspan.site.history import History
 from oddspan.station.downloads import PlacingNotes
 

@@ -17,8 +17,8 @@ from oddspan.launch.ports import Ports
 from oddspan.launch.summary import summarize
 from oddspan.log.decision import Decision
 from oddspan.log.reader import StoreReader
-from oddspan.mesh.settings import Protocol
 from oddspan.net.config import Cluster, role_of
+from oddspan.protocol.settings import Protocol
 from oddspan.runtime.files import exclusive
 from oddspan.sim.outputs import OUTPUT_FILES, MeterTotals, merge, radio_rows, write_outputs
 from oddspan.site.history import History

@@ -8,11 +8,11 @@ import numpy as np
 
 from oddspan.alarms.stretches import common
 from oddspan.log.decision import Decision, members
+from oddspan.protocol.life import LEAST_YEARS, TOO_EARLY, cautious_uc, hopeful_uc, is_too_short, life_words
 from oddspan.sim.outputs import MeterTotals, RadioRow
 from oddspan.site.alarming import warning_lines
 from oddspan.site.history import History
 from oddspan.site.model import Site
-from oddspan.telemetry.life import LEAST_YEARS, TOO_EARLY, cautious_uc, hopeful_uc, is_too_short, life_words
 
 NAMED: Final = 3
 

@@ -14,8 +14,8 @@ from collections.abc import Callable, Iterable
 from typing import Final, NamedTuple, Self
 
 from oddspan.log.decision import Decision
-from oddspan.port.messages import Milliseconds
-from oddspan.port.names import RoundName
+from oddspan.protocol.messages import Milliseconds
+from oddspan.protocol.names import RoundName
 
 SLEW_MS: Final = 10_000
 """Times keep rising unless the log is ahead of the clocks by more than this and a round."""

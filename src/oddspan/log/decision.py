@@ -9,7 +9,7 @@ from oddspan.detect.bits import Reader, Writer, unzigzag, zigzag
 from oddspan.detect.exact import StepOutlier, StepVerdict
 from oddspan.detect.limits import LIMIT_NAMES, StepBreach
 from oddspan.errors import DecodeError
-from oddspan.port.names import FIRST_CLOCK, Names, RoundName
+from oddspan.protocol.names import FIRST_CLOCK, Names, RoundName
 
 _VERSION: Final = 6
 _FIRST_NAMED_VERSION: Final = 6

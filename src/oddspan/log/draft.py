@@ -7,7 +7,7 @@ from msgspec import Struct
 from oddspan.log.decision import Decision
 from oddspan.log.late import verdict_digest
 from oddspan.log.record import Count
-from oddspan.port.names import Names, RoundName
+from oddspan.protocol.names import Names, RoundName
 
 REFUSED, INCOMPLETE, EXACT = range(3)
 _GRADES: Final = {"refused": REFUSED, "incomplete": INCOMPLETE, "partial": EXACT, "complete": EXACT}

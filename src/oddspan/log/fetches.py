@@ -12,7 +12,7 @@ from msgspec import Struct
 
 from oddspan.log.decision import Ranges
 from oddspan.log.record import Note, is_placeholder
-from oddspan.mesh.wire import Fetched
+from oddspan.protocol.wire import Fetched
 
 SNAPSHOT: Final = "snapshot-"
 HISTORY: Final = "history-"

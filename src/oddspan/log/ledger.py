@@ -22,7 +22,7 @@ from oddspan.log.reader import Span, StoreReader
 from oddspan.log.record import LogRecord, Note, RoundRecord
 from oddspan.log.revisions import revision_id, seal_of
 from oddspan.log.transfer import Transfer
-from oddspan.port.names import FIRST_CLOCK, RoundName
+from oddspan.protocol.names import FIRST_CLOCK, RoundName
 
 
 def offset_id(clock: int, index: int) -> str:

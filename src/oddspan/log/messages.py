@@ -10,7 +10,7 @@ from oddspan.log.disks import Disks
 from oddspan.log.draft import Draft
 from oddspan.log.record import Chain, Count, Gap, Identity, LogHead, LogRecord, Unchained
 from oddspan.log.replica import ReplicaReport, Role
-from oddspan.port.names import Names
+from oddspan.protocol.names import Names
 
 CHUNK_RECORDS: Final = 2048
 """The most records in one message of catching up. More is faster, and holds up the sender for longer."""

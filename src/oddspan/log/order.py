@@ -1,6 +1,6 @@
 """The order in which pending verdicts become rounds. No clock and no I/O.
 
-1. The next round must follow the last, as `port/names.py` proves it, under no older revision or placing.
+1. The next round must follow the last, as `protocol/names.py` proves it, under no older revision or placing.
 2. Of the queues' first drafts, the earlier goes first. Without proof, that of the longer queue does.
 3. Of the drafts of one name, the best counts: exact, then incomplete, then refused, and then by coverage.
 4. Ticks that are skipped on one clock get numbers too. A change of clock adds none.
@@ -14,7 +14,7 @@ from typing import NamedTuple
 from oddspan.log.decision import revision_of, time_of
 from oddspan.log.draft import Draft
 from oddspan.log.messages import BATCH_ROUNDS, Offer
-from oddspan.port.names import FIRST_CLOCK, RoundName, follows
+from oddspan.protocol.names import FIRST_CLOCK, RoundName, follows
 
 
 class End(NamedTuple):

@@ -18,7 +18,7 @@ from oddspan.log.draft import Draft
 from oddspan.log.messages import BATCH_ROUNDS, Offer, bounded
 from oddspan.log.order import End, ordered
 from oddspan.log.store import Write
-from oddspan.port.names import Names, merged
+from oddspan.protocol.names import Names, merged
 
 HELD_BYTES: Final = 32 << 20
 """Two weeks of the built-in bridge, or five hours of 10,000 gateways."""

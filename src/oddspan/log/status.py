@@ -9,7 +9,7 @@ from oddspan.log.election import Election, Lease
 from oddspan.log.messages import Heartbeat, Standing
 from oddspan.log.record import Identity
 from oddspan.log.replica import Replica, Role
-from oddspan.port.names import Names, RoundName, merged
+from oddspan.protocol.names import Names, RoundName, merged
 
 
 class ReplicaStatus(Struct, frozen=True):

@@ -5,7 +5,7 @@ from typing import TypeVar
 import msgspec
 
 from oddspan.errors import DecodeError
-from oddspan.mesh.radio import Steps
+from oddspan.protocol.radio import Steps
 
 T = TypeVar("T")
 

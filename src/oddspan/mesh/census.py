@@ -15,8 +15,8 @@ from typing import Final
 from oddspan.detect.bits import Reader, Writer
 from oddspan.mesh.mac.hopping import draw, frequency
 from oddspan.mesh.mac.link import Broadcast, Link, Message, Outgoing
-from oddspan.mesh.radio import BROADCAST, FREQUENCIES, LISTEN_ALL, Steps
 from oddspan.mesh.timetable import CENSUS_ROUNDS
+from oddspan.protocol.radio import BROADCAST, FREQUENCIES, LISTEN_ALL, Steps
 
 _PROBES: Final = FREQUENCIES // CENSUS_ROUNDS
 GRADES: Final = (0, 1, 2, 3.5, 6.5, 11.5, 15.7)

@@ -20,9 +20,9 @@ from oddspan.errors import DecodeError
 from oddspan.mesh.mac import frames
 from oddspan.mesh.mac.hopping import beats_of, draw, is_slow_beat
 from oddspan.mesh.mac.link import Link, Message, Outgoing
-from oddspan.mesh.radio import BROADCAST, Steps
 from oddspan.mesh.routes import NOTICE_BYTES, UNDECIDED, Neighbour, ScheduleId, ScheduleNotice
 from oddspan.mesh.timetable import RING_RANKS, TRAIN_LANES, USUAL_SWEEPS, Timetable
+from oddspan.protocol.radio import BROADCAST, Steps
 
 _TRIES: Final = 5
 """In so many further rounds. By then the gateway sends a parcel again."""
@@ -58,7 +58,7 @@ class Heading(NamedTuple):
     ranked: bool = False
     """Some sensors are sought at the time of their ranks, so each is told at which time it was."""
     rousing: bool = False
-    """Strays are being taken in: whoever does not take its update is hailed, and relays stay busy."""
+    """Strays are being taken in: whoever does not take its update is invited, and relays stay busy."""
     deputed: int | None = None
     """If it brings a deputy's graft, the round in which it was sent."""
 
@@ -152,7 +152,7 @@ class _Held(NamedTuple):
     heading: Heading
     parcel: Parcel
     yields: bool = False
-    """It is of a brood, so the gateway has not kept its receiver's cell free for it."""
+    """It is of a bundle, so the gateway has not kept its receiver's cell free for it."""
     failures: int = 0
     is_knock: bool = False
 
@@ -162,7 +162,7 @@ class _Held(NamedTuple):
     def rests(self, link: Link) -> bool:
         """Whether it leaves out its receiver's first cell, in which it may be colliding with another.
 
-        Even rounds are left to the gateway's ways, and odd ones to broods and to chance.
+        Even rounds are left to the gateway's ways, and odd ones to bundles and to chance.
         """
         if self.yields:
             return bool(self.failures) and not link.round % 2
@@ -187,7 +187,7 @@ class Forwarder:
     )
 
     def __init__(self, link: Link, depth: int, apply: Callable[[bytes, Heading], list[Parcel]]) -> None:
-        """`apply` is given this node's own updates, and returns the parcels of their broods."""
+        """`apply` is given this node's own updates, and returns the parcels of their bundles."""
         self._link, self._depth, self._apply, self._held = link, depth, apply, list[_Held]()
         self.cells: Sequence[int] = ()
         self.outgoing: list[Outgoing] = []
@@ -197,7 +197,7 @@ class Forwarder:
         self.blocked: list[int] = []
         """The neighbours that took no part of a parcel in the last downlink, and not at the first attempt."""
         self.asleep = False
-        """Whether it should send a hail, as a neighbour took no part of a rousing parcel."""
+        """Whether it should send an invite, as a neighbour took no part of a rousing parcel."""
         self.sleepers: list[int] = []
         """If that was a deputy's, the first sensors on its longest way."""
         self.answered: list[int] = []
@@ -286,9 +286,11 @@ class Forwarder:
             heading, parcel = decode(message.body, Neighbour(link.node, self._depth), link.round)
             if heading.rousing or len(message.body) > LONG_BYTES:
                 self._busy = link.round + BUSY_ROUNDS
-            brood = self._apply(parcel.update, heading) if parcel.update else []
+            bundle = self._apply(parcel.update, heading) if parcel.update else []
             onward = [_Held(link.round, each.to, heading, each) for each in parcel.onward]
-            self._prepare(onward + [_Held(link.round, each.to, heading, each, yields=True) for each in brood])
+            self._prepare(
+                onward + [_Held(link.round, each.to, heading, each, yields=True) for each in bundle]
+            )
             link.has_room(0)
         return None
 

@@ -17,12 +17,12 @@ from oddspan.mesh.planner import fallback, schedule
 from oddspan.mesh.planner.estimates import Estimates
 from oddspan.mesh.planner.trunk import Traffic, is_rough
 from oddspan.mesh.planner.wear import Wear
-from oddspan.mesh.radio import Firmware
 from oddspan.mesh.routes import Flash, Route
 from oddspan.mesh.sensor import Sensor
-from oddspan.mesh.settings import Settings
 from oddspan.mesh.surveys import Surveys
 from oddspan.mesh.timetable import Timetable
+from oddspan.protocol.radio import Firmware
+from oddspan.protocol.settings import Settings
 from oddspan.site.learning import Learner
 from oddspan.site.survey import Extent
 

@@ -11,7 +11,7 @@ from typing import Final
 
 from oddspan.detect.bits import unzigzag, zigzag
 from oddspan.mesh.mac.hopping import draw
-from oddspan.mesh.recorded import (
+from oddspan.protocol.recorded import (
     FETCHING_ROUNDS,
     GAPS,
     KEPT_HOURS,

@@ -1,4 +1,4 @@
-"""A parent hails a child that has fallen silent, as that may have rebooted.
+"""A parent invites a child that has fallen silent, as that may have rebooted.
 
 It knows rounds before the gateway could ask it to. Whoever stays away is left to the gateway, which can try
 other neighbours.
@@ -8,7 +8,7 @@ from collections.abc import Collection, Hashable
 from typing import Final
 
 _LANES: Final = {1: 1, 2: 1, 3: 2, 4: 1, 5: 1, 6: 1, 7: 1, 8: 1}
-"""By the rounds of silence, in how many lanes it hails. Two cover both frequencies."""
+"""By the rounds of silence, in how many lanes it invites. Two cover both frequencies."""
 _MOST_TRAINS: Final = sum(_LANES.values())
 _TRAIN_ROUNDS: Final = 100
 """It can afford one more train after so many, so children on poor links cost it at most 10 µC a round."""

@@ -6,12 +6,12 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from oddspan.detect.bits import Reader, Writer
-from oddspan.mesh.battery import NO_NEWS, LastNews
 from oddspan.mesh.config.letters import Calibration
 from oddspan.mesh.marks import SENSOR_BITS, SENSOR_MASK
 from oddspan.mesh.meter import Meter
-from oddspan.mesh.recorded import Archive
 from oddspan.mesh.timetable import USUAL_SWEEPS
+from oddspan.protocol.battery import NO_NEWS, LastNews
+from oddspan.protocol.recorded import Archive
 from oddspan.site.learning import Learner
 
 ScheduleId = tuple[int, int]
@@ -255,4 +255,4 @@ class Flash(Struct, array_like=True):
     contacts: bytes = b""
     """Its best neighbours with their depths, packed. They stay as installed."""
     last_round: int = 0
-    """That it knew. After a reboot, that tells it roughly on which frequency the last lane's hails are."""
+    """That it knew. After a reboot, that tells it roughly on which frequency the last lane's invites are."""

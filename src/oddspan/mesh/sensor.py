@@ -7,7 +7,6 @@ import msgspec
 from msgspec.structs import replace
 
 from oddspan.mesh import downlink
-from oddspan.mesh.battery import Reporter
 from oddspan.mesh.census import Census, Probing
 from oddspan.mesh.collect.backups import Backups
 from oddspan.mesh.collect.cargo import Cargo, Notes, Topic
@@ -26,7 +25,6 @@ from oddspan.mesh.mac.hopping import draw
 from oddspan.mesh.mac.link import Link, Message
 from oddspan.mesh.memory import Memory
 from oddspan.mesh.notes import ClusterRoster, SeatTrouble, encode_neighbours, receipt_for
-from oddspan.mesh.radio import CHARGE, LIVELY, MOTION, RAW, SAMPLE, Steps
 from oddspan.mesh.recorder import Recorder
 from oddspan.mesh.rollcall import RollCall
 from oddspan.mesh.routes import (
@@ -39,7 +37,6 @@ from oddspan.mesh.routes import (
     TrunkRole,
     notice_of,
 )
-from oddspan.mesh.settings import Settings
 from oddspan.mesh.states import (
     CONFIRMING,
     PARENT_ONLY,
@@ -58,13 +55,16 @@ from oddspan.mesh.timetable import (
     Timetable,
     last_census,
 )
-from oddspan.mesh.updates import Hail, Update
+from oddspan.mesh.updates import Invite, Update
+from oddspan.protocol.battery import Reporter
+from oddspan.protocol.radio import CHARGE, LIVELY, MOTION, RAW, SAMPLE, Steps
+from oddspan.protocol.settings import Settings
+from oddspan.settings.relays import RELAY
 from oddspan.site.learning import Learner
-from oddspan.site.relays import RELAY
 
 WAKING_ROUNDS: Final = 4
 """In so many rounds a sensor passes a wake-up on. More would jam the downlink, and fewer reach fewer."""
-_MOST_HAILS: Final = TRAIN_LANES
+_MOST_INVITES: Final = TRAIN_LANES
 """That it serves at a time. The oldest gives way."""
 _DEAF_ROUNDS: Final = 120
 """After so many it tells its gateway that their link is dead. Nearly all that come back do so sooner."""
@@ -83,7 +83,7 @@ _LIFELINE_ROUNDS: Final = (8, 16, 64)
 """After so many it tells the gateway who takes its cargo."""
 _ADRIFT_ROUNDS: Final = 4
 _ADRIFT_PART: Final = 3
-"""After so many it looks for a hail, in one round of so many. Those that acknowledge it may all be cut
+"""After so many it looks for an invite, in one round of so many. Those that acknowledge it may all be cut
 off."""
 _CALL_HOP_SLOTS: Final = 8
 """What a sensor that is on no trunk takes each hop of its rank to add to its lead."""
@@ -103,8 +103,8 @@ class Sensor:
         "_dozing_slots",
         "_first_plan",
         "_forwarder",
-        "_hails",
         "_helper",
+        "_invites",
         "_kinds",
         "_memory",
         "_next_plan",
@@ -162,7 +162,7 @@ class Sensor:
         """A mend that has come ahead of its round."""
         self._next_plan = UNASKED
         """The standing plan with which it begins its coming route."""
-        self._hails: list[tuple[int, Hail]] = []
+        self._invites: list[tuple[int, Invite]] = []
         """Each with the round in which it came."""
         self._helper: Neighbour | None = None
         """The sender of the last beacon: one more way, until its route works again. It is never
@@ -203,7 +203,9 @@ class Sensor:
                 blind = beacons.scan_blindly(link, held.fallback.rank, len(held.links.neighbours), known)
                 yield from self._wake(beacon := (yield from blind))
                 if (held.route.families or held.route.role) and not beacon.spread:  # For its children.
-                    yield from beacons.hail(link, HELPERS_LANE, held.fallback.rank, True, local=beacon.local)
+                    yield from beacons.invite(
+                        link, HELPERS_LANE, held.fallback.rank, True, local=beacon.local
+                    )
                 start = link.base + link.timetable.round_slots
             calibration = held.calibration
             reading = yield SAMPLE, start, calibration
@@ -246,7 +248,9 @@ class Sensor:
                     self._notes[Topic.METER, link.node] = held.meter.encode()
             cargo = Cargo({link.node * self._kinds.count + kind: value}, self._take_notes(), [])
             receipt = yield from self._use_cells(cargo)
-            last = not (self._hails or held.coming or link.timetable.busy_slots < link.timetable.round_slots)
+            last = not (
+                self._invites or held.coming or link.timetable.busy_slots < link.timetable.round_slots
+            )
             quiet = receipt is CellReceipt.CONFIRMED and self._is_quiet(cargo)
             if quiet and not (yield from link.doze(self._dozing_slots or self._plan_doze(), last)):
                 standing.note(Outcome.REACHED)
@@ -359,7 +363,7 @@ class Sensor:
         return call_due(timetable.fallback_end(route.sweeps), lead) >= timetable.busy_slots
 
     def _is_cut_off(self, cargo: Cargo) -> bool:
-        """A branch with no way out would go on confirming itself, and so never look for a hail.
+        """A branch with no way out would go on confirming itself, and so never look for an invite.
 
         Notes are kept until they are handed on. So one of its own that is still about has found no way out.
         """
@@ -496,8 +500,8 @@ class Sensor:
     def _send_beacons(self) -> Steps[None]:
         """Or hear those that it may need."""
         link = self.link
-        if self._hails:
-            yield from self._hail()
+        if self._invites:
+            yield from self._invite()
         elif self._is_adrift and not draw(_ADRIFT_PART, link.node, link.round):
             if not self._is_served() and (beacon := (yield from beacons.scan_in_time(link, ()))):
                 yield from self._wake(beacon)
@@ -522,10 +526,10 @@ class Sensor:
         if forwarder.answered:
             self._notes[Topic.ANSWERED, link.node] = encode_neighbours(forwarder.answered, link.node)
         if forwarder.asleep:
-            # The first lane leaves most time for passing it on. A hail that has failed may have collided.
-            is_first = forwarder.sleepers and not self._hails
+            # The first lane leaves most time for passing it on. An invite that has failed may have collided.
+            is_first = forwarder.sleepers and not self._invites
             lane = 0 if is_first else draw(TRAIN_LANES, link.node, link.round)
-            self._take_on(Hail(lane, period=1, rounds=1, spread=True))
+            self._take_on(Invite(lane, period=1, rounds=1, spread=True))
 
     def _notice(self) -> ScheduleNotice | None:
         coming = self.held.coming
@@ -552,20 +556,20 @@ class Sensor:
         lanes = self._roll_call.lanes(silent, self.held.route.backup.fading)
         if lanes and not (self._child.silent_rounds or self._uncalled):
             for lane in range(lanes):
-                self._take_on(Hail(lane, period=1, rounds=1, spread=False, local=not route.role))
+                self._take_on(Invite(lane, period=1, rounds=1, spread=False, local=not route.role))
 
-    def _hail(self) -> Steps[None]:
+    def _invite(self) -> Steps[None]:
         link, onward = self.link, self._forwarder.sleepers
-        for came, hail in self._hails:
-            if hail.knock and came == link.round:
-                self._forwarder.knock(hail.knock)
-        self._hails = [
-            (came, each) for came, each in self._hails if link.round < came + each.period * each.rounds
+        for came, invite in self._invites:
+            if invite.knock and came == link.round:
+                self._forwarder.knock(invite.knock)
+        self._invites = [
+            (came, each) for came, each in self._invites if link.round < came + each.period * each.rounds
         ]
-        for came, hail in sorted(self._hails, key=lambda entry: entry[1].lane):
-            if not (link.round - came) % hail.period:
-                yield from beacons.hail(
-                    link, hail.lane, self.held.fallback.rank, hail.spread, onward, hail.local
+        for came, invite in sorted(self._invites, key=lambda entry: entry[1].lane):
+            if not (link.round - came) % invite.period:
+                yield from beacons.invite(
+                    link, invite.lane, self.held.fallback.rank, invite.spread, onward, invite.local
                 )
 
     def _wake(self, beacon: Beacon) -> Steps[None]:
@@ -576,12 +580,12 @@ class Sensor:
                 self._woken = link.round
             self.standing.note(Outcome.BEACON)
             self._child.silent_rounds = self._uncalled = 0
-        if beacon.hail:
-            self._search.note_hail(beacon.sender)
+        if beacon.invite:
+            self._search.note_invite(beacon.sender)
         has_failed, helper = self._sweeper.has_failed, self._helper
         is_worse = helper and has_failed(beacon.sender) and not has_failed(helper)
-        if not (beacon.hail and (is_worse or self._carrier.may_have_carried(beacon.sender.node))):
-            self._helper = beacon.sender if beacon.hail else None
+        if not (beacon.invite and (is_worse or self._carrier.may_have_carried(beacon.sender.node))):
+            self._helper = beacon.sender if beacon.invite else None
         if beacon.spread and fallback.wakes and not beacon.local:
             self._waking, self._waking_error = link.round + WAKING_ROUNDS - 1, beacon.error
             yield from beacons.wake_up(link, fallback.rank, beacon.error)
@@ -617,8 +621,8 @@ class Sensor:
             self._recorder.order(update.fetch)
         if update.census:
             link.census, self._notes[Topic.ORDERED, link.node] = update.census, b""
-        if update.hail:
-            self._take_on(update.hail)
+        if update.invite:
+            self._take_on(update.invite)
         return update.parcels(held.depth)
 
     def _is_served(self) -> bool:
@@ -655,8 +659,8 @@ class Sensor:
             self.held.route = route
             self._carrier.relay.offer_plan(plan or UNASKED)
 
-    def _take_on(self, hail: Hail) -> None:
-        self._hails = [*self._hails[1 - _MOST_HAILS :], (self.link.round, hail)]
+    def _take_on(self, invite: Invite) -> None:
+        self._invites = [*self._invites[1 - _MOST_INVITES :], (self.link.round, invite)]
 
     def _move(self, route: Route) -> None:
         """Take its place in a new schedule."""

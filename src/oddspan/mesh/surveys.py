@@ -37,17 +37,20 @@ class Surveys:
             _, graph.ranks, graph.depths = self._places[layout.index, row]
         return graph
 
-    def with_others(self, layout: MeshLayout, row: int, wards: tuple[int, ...], lodgers: list[int]) -> Graph:
-        """With all that it can reach of these gateways' meshes, and of the lodgers. Each keeps its depth.
+    def with_others(
+        self, layout: MeshLayout, row: int, adopted_meshes: tuple[int, ...], foreign_sensors: list[int]
+    ) -> Graph:
+        """With all that it can reach of these gateways' meshes, and of the foreign sensors. Each keeps its
+        depth.
 
         If the meshes together are much deeper than each, a sweep of the fallback has no time to cross them.
         The sensors then keep their ranks and their ways too.
         """
-        if not (wards or lodgers):
+        if not (adopted_meshes or foreign_sensors):
             return self.graph(layout, row)
-        meshes = [layout.survey(each) for each in (row, *wards)]
-        for survey in map(layout.survey, np.unique(layout.site.home_of(lodgers)).tolist()):
-            meshes.append(replace(survey, own=survey.own & np.isin(survey.nodes, lodgers)))
+        meshes = [layout.survey(each) for each in (row, *adopted_meshes)]
+        for survey in map(layout.survey, np.unique(layout.site.home_of(foreign_sensors)).tolist()):
+            meshes.append(replace(survey, own=survey.own & np.isin(survey.nodes, foreign_sensors)))
         graph = self._plain(layout, _joined(meshes))
         ranks, graph.depths = graph.ranks.copy(), graph.ranks.copy()
         for home in (self.graph(layout, each.row) for each in meshes):

@@ -31,11 +31,11 @@ from oddspan.mesh.timetable import TRAIN_LANES, USUAL_SWEEPS
 T = TypeVar("T")
 _PLAN_EPOCH: Final = 2**31
 """Stands for the present round in a plan's name, since an update may be opened in any."""
-BROOD_LEVELS: Final = 3
+BUNDLE_LEVELS: Final = 3
 """Each may take a round, as a child need not listen later than its parent."""
 
 
-class Hail(NamedTuple):
+class Invite(NamedTuple):
     """The gateway's request for trains: in so many rounds, each `period` after the last."""
 
     lane: int
@@ -51,7 +51,7 @@ class Hail(NamedTuple):
 class Update(NamedTuple):
     route: Route | None = None
     fallback: Fallback | None = None
-    hail: Hail | None = None
+    invite: Invite | None = None
     mend: Route | None = None
     """Another route in the schedule that serves. A cluster without members stands for the one that it has."""
     plan: Question | None = None
@@ -60,7 +60,7 @@ class Update(NamedTuple):
     letter: bytes | None = None
     census: int | None = None
     """The first round of one that the gateway orders."""
-    brood: "tuple[NestedUpdate, ...]" = ()
+    bundle: "tuple[NestedUpdate, ...]" = ()
     """Updates for its children in `route`, in the order of their seats. It hands them on."""
     polite: bool = False
     """The mend is a deputy's, and is refused by a sensor that its own gateway still serves."""
@@ -78,14 +78,14 @@ class Update(NamedTuple):
 
     @staticmethod
     def decode(data: bytes, heading: Heading, node: int) -> "Update":
-        update = _read_update(source := Reader(data), heading, node, None, BROOD_LEVELS)
+        update = _read_update(source := Reader(data), heading, node, None, BUNDLE_LEVELS)
         return update._replace(fetch=_read_nodes(source, 0, 14)) if source.bits_left() >= 8 else update
 
     def parcels(self, depth: int) -> list[Parcel]:
-        """Those that the brood makes, at a sensor of this depth."""
+        """Those that the bundle makes, at a sensor of this depth."""
         return [
             Parcel(Neighbour(node, depth + deeper), update.encode(node), [])
-            for node, deeper, update in self.brood
+            for node, deeper, update in self.bundle
         ]
 
 
@@ -114,9 +114,9 @@ class _Nest(NamedTuple):
 def _write_update(out: Writer, update: Update, node: int, nest: _Nest | None) -> None:
     _write_if(out, update.route, lambda route: _write_route(out, route, node, nest))
     _write_if(out, update.fallback, lambda fallback: _write_fallback(out, fallback, node))
-    out.flag(more := update != Update(update.route, update.fallback, brood=update.brood))
+    out.flag(more := update != Update(update.route, update.fallback, bundle=update.bundle))
     if more:
-        _write_if(out, update.hail, lambda hail: _write_hail(out, hail, node))
+        _write_if(out, update.invite, lambda invite: _write_invite(out, invite, node))
         _write_if(out, update.mend, lambda mend: _write_mend(out, mend, node))
         out.flag(update.polite)
         out.flag(update.recast)
@@ -125,9 +125,9 @@ def _write_update(out: Writer, update: Update, node: int, nest: _Nest | None) ->
         _write_if(out, update.letter, out.blob)
         _write_if(out, update.census, lambda number: out.number(number, 10))
     if update.route and update.route.families:
-        out.number(len(update.brood), 1)
+        out.number(len(update.bundle), 1)
         before = None
-        for child, deeper, own in update.brood:
+        for child, deeper, own in update.bundle:
             out.signed(child - node, 8)
             out.signed(deeper, 6)
             _write_update(out, own, child, _Nest(node, update.route, before))
@@ -139,7 +139,7 @@ def _read_update(source: Reader, heading: Heading, node: int, nest: _Nest | None
     update = Update(route, _read_fallback(source, node) if source.flag() else None)
     if source.flag():
         update = update._replace(
-            hail=_read_hail(source, node) if source.flag() else None,
+            invite=_read_invite(source, node) if source.flag() else None,
             mend=_read_mend(source, node) if source.flag() else None,
             polite=source.flag(),
             recast=source.flag(),
@@ -150,15 +150,15 @@ def _read_update(source: Reader, heading: Heading, node: int, nest: _Nest | None
         )
     if not (route and route.families):
         return update
-    brood, before = [], None
+    bundle, before = [], None
     for _ in range(source.number(1)):
         if not levels:
-            raise DecodeError("a brood is too deep")
+            raise DecodeError("a bundle is too deep")
         child, deeper = node + source.signed(8), source.signed(6)
         own = _read_update(source, heading, child, _Nest(node, route, before), levels - 1)
-        brood.append(NestedUpdate(child, deeper, own))
+        bundle.append(NestedUpdate(child, deeper, own))
         before = own.route.seat if own.route else before
-    return update._replace(brood=tuple(brood))
+    return update._replace(bundle=tuple(bundle))
 
 
 def _write_if(out: Writer, value: T | None, write: Callable[[T], None]) -> None:
@@ -381,16 +381,16 @@ def _read_fallback(source: Reader, node: int) -> Fallback:
     return Fallback(rank, wakes, tuple(ways))
 
 
-def _write_hail(out: Writer, hail: Hail, node: int) -> None:
-    for number in hail.lane + TRAIN_LANES * bool(hail.knock), hail.period - 1, hail.rounds:
+def _write_invite(out: Writer, invite: Invite, node: int) -> None:
+    for number in invite.lane + TRAIN_LANES * bool(invite.knock), invite.period - 1, invite.rounds:
         out.number(number, 1)
-    out.flag(hail.spread)
-    if hail.knock:
-        out.signed(hail.knock.node - node, 8)
-        out.number(hail.knock.rank, 8)
+    out.flag(invite.spread)
+    if invite.knock:
+        out.signed(invite.knock.node - node, 8)
+        out.number(invite.knock.rank, 8)
 
 
-def _read_hail(source: Reader, node: int) -> Hail:
+def _read_invite(source: Reader, node: int) -> Invite:
     knocks, lane = divmod(source.number(1), TRAIN_LANES)
-    hail = Hail(lane, source.number(1) + 1, source.number(1), source.flag())
-    return hail._replace(knock=Neighbour(node + source.signed(8), source.number(8))) if knocks else hail
+    invite = Invite(lane, source.number(1) + 1, source.number(1), source.flag())
+    return invite._replace(knock=Neighbour(node + source.signed(8), source.number(8))) if knocks else invite

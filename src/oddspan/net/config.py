@@ -15,8 +15,8 @@ import msgspec
 from msgspec import Meta, Struct, structs
 
 from oddspan.errors import UserError
-from oddspan.mesh.settings import Protocol
-from oddspan.site.limits import MAX_ROUNDS
+from oddspan.protocol.settings import Protocol
+from oddspan.settings.limits import MAX_ROUNDS
 
 Role = Literal["station", "host", "gateway"]
 

@@ -13,8 +13,8 @@ import numpy as np
 
 from oddspan.api.criteria import criteria_in
 from oddspan.api.models import Layout, Place, Revision, Round
+from oddspan.settings.relays import RELAY
 from oddspan.site.alarming import Criteria
-from oddspan.site.relays import RELAY
 
 _MOST_SHARE: Final = 0.05
 """Of a channel, as on the dashboard."""

@@ -6,7 +6,7 @@ from typing import NamedTuple
 from oddspan.api.fetched import FetchedHistory, Lack, PastValue
 from oddspan.api.intervals import seconds
 from oddspan.api.models import ChannelInfo, Event, Revision
-from oddspan.mesh.recorded import KEPT_HOURS
+from oddspan.protocol.recorded import KEPT_HOURS
 from oddspan.report.cases import Case
 from oddspan.report.plot import Axis, Plot, Tick, plot
 from oddspan.results import Results

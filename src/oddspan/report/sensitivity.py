@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from oddspan.api.models import Bucket, ChannelInfo, Histograms, Revision
-from oddspan.site.distances import least_changes
+from oddspan.detect.distances import least_changes
 
 _PROBES: Final = 9
 """The readings of a round that are moved, evenly through its ranking."""

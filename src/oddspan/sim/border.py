@@ -24,9 +24,9 @@ from typing import Annotated, Final
 
 from msgspec import Meta, Struct
 
-from oddspan.mesh.radio import FREQUENCIES, MAX_PAYLOAD, SLOTS_PER_SECOND
-from oddspan.port.messages import NEVER, Slot
-from oddspan.site import limits
+from oddspan.protocol.messages import NEVER, Slot
+from oddspan.protocol.radio import FREQUENCIES, MAX_PAYLOAD, SLOTS_PER_SECOND
+from oddspan.settings import limits
 
 _LAST_SLOT: Final = limits.MAX_ROUNDS * limits.MAX_ROUND_SECONDS * SLOTS_PER_SECOND
 

@@ -14,13 +14,13 @@ from oddspan.mesh.install import VALUE_BYTES, Kit
 from oddspan.mesh.planner.graph import HUB_LINKS
 from oddspan.mesh.planner.trunk import Traffic
 from oddspan.mesh.planner.wear import SHIFT_ROUNDS
-from oddspan.mesh.radio import Firmware
-from oddspan.mesh.settings import Settings
 from oddspan.mesh.surveys import Surveys
+from oddspan.protocol.health import hops_and_parents
+from oddspan.protocol.life import MOST_HOPS
+from oddspan.protocol.radio import Firmware
+from oddspan.protocol.settings import Settings
 from oddspan.site.excerpt import Excerpt
 from oddspan.site.model import Site
-from oddspan.telemetry.health import hops_and_parents
-from oddspan.telemetry.life import MOST_HOPS
 
 FLASH_VERSION: Final = 4
 """Raise this when the firmware can no longer boot from earlier flash. Hosts then commission afresh."""

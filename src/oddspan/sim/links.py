@@ -17,7 +17,7 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from oddspan.mesh.radio import FREQUENCIES
+from oddspan.protocol.radio import FREQUENCIES
 from oddspan.site.model import FaultEvent
 
 _MASK: Final = (1 << 64) - 1

@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Final
 
 from oddspan.log.decision import Decision
-from oddspan.mesh.settings import Protocol
+from oddspan.protocol.settings import Protocol
 from oddspan.sim.border import Border, Crossing
 from oddspan.sim.medium import Medium
 from oddspan.sim.outputs import MeterTotals, RadioRow, merge, radio_rows, write_outputs

@@ -18,9 +18,10 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from oddspan.mesh.radio import SAMPLE, SCAN, TELL, Firmware
-from oddspan.port.hostlink import Outage
-from oddspan.port.messages import NEVER
+from oddspan.protocol.hostlink import Outage
+from oddspan.protocol.messages import NEVER
+from oddspan.protocol.radio import SAMPLE, SCAN, TELL, Firmware
+from oddspan.settings.values import Readings, to_step
 from oddspan.sim.border import Border, NeighbourHost
 from oddspan.sim.links import LossyLinks
 from oddspan.sim.meter import Airtime, Meters
@@ -28,7 +29,6 @@ from oddspan.sim.node import NO_STEP, WAKES, Node
 from oddspan.sim.radios import Radios
 from oddspan.sim.trace import Trace
 from oddspan.site.model import FaultEvent
-from oddspan.site.values import Readings, to_step
 
 
 @dataclass(frozen=True)

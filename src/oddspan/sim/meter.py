@@ -9,9 +9,9 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from oddspan.mesh import radio
-from oddspan.site.settings import BatterySettings
-from oddspan.telemetry.life import ChargeRecord
+from oddspan.protocol import radio
+from oddspan.protocol.life import ChargeRecord
+from oddspan.settings.schema import BatterySettings
 
 PER_UC: Final = 100
 SEND: Final = round(radio.SEND_UC * PER_UC)

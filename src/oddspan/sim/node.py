@@ -5,8 +5,8 @@ from collections.abc import Callable, Sequence
 from heapq import heappush
 from typing import Any, Final
 
-from oddspan.mesh.radio import Firmware, Frame
-from oddspan.port.messages import NEVER
+from oddspan.protocol.messages import NEVER
+from oddspan.protocol.radio import Firmware, Frame
 from oddspan.sim.border import NeighbourHost
 
 INBOX_MESSAGES: Final = 256

@@ -13,12 +13,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from oddspan.log.decision import Decision
+from oddspan.protocol.life import Basis, Loads
 from oddspan.sim.medium import World
 from oddspan.sim.meter import Airtime
 from oddspan.sim.trace import ACKS, ACTIONS, COLUMNS, ROW, Rows, Trace
 from oddspan.site.history import History
 from oddspan.site.model import Site
-from oddspan.telemetry.life import Basis, Loads
 
 TRACE_FILE: Final = "trace.parquet"
 OUTPUT_FILES: Final = "radio.csv", "meters.csv", TRACE_FILE
@@ -191,7 +191,7 @@ def write_outputs(history: History, out: Path, whole: MeterTotals, radio: Sequen
 def _write_trace(site: Site, path: Path, rounds: list[int], rows: Callable[[int], Rows]) -> None:
     import polars as pl
 
-    from oddspan.site.parts import write_parts
+    from oddspan.readings.parts import write_parts
 
     by_address = dict(zip(site.addresses(np.arange(len(site.names))).tolist(), site.names, strict=True))
     names = pl.Series([name for _, name in sorted(by_address.items())], dtype=pl.String)

@@ -15,7 +15,8 @@ from typing import Any, Final
 
 import numpy as np
 
-from oddspan.mesh.radio import (
+from oddspan.protocol.messages import NEVER
+from oddspan.protocol.radio import (
     ACK_BYTES,
     BEACON_BYTES,
     CHARGE,
@@ -35,7 +36,6 @@ from oddspan.mesh.radio import (
     TELL,
     WAIT,
 )
-from oddspan.port.messages import NEVER
 from oddspan.sim import meter, trace
 from oddspan.sim.arenas import Arenas
 from oddspan.sim.border import Border, NeighbourHost, Transmission

@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from oddspan.errors import UserError
-from oddspan.mesh.settings import Protocol, Settings
+from oddspan.protocol.settings import Protocol, Settings
 from oddspan.sim.installer import Installer
 from oddspan.sim.medium import World, WorldChange
 from oddspan.sim.world import Boot, build_world, hosts_around

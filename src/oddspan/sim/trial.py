@@ -16,14 +16,14 @@ from typing import Final
 import numpy as np
 
 from oddspan.mesh.gateway.shifts import UPDATES_A_ROUND
-from oddspan.mesh.radio import GUARD_SLOTS, SLOTS_PER_SECOND
 from oddspan.mesh.timetable import CENSUS_ROUNDS
+from oddspan.protocol.life import LEAST_YEARS, cautious_uc, is_too_short, life_words, projected_uc, years_of
+from oddspan.protocol.radio import GUARD_SLOTS, SLOTS_PER_SECOND
+from oddspan.settings.schema import DRIFT_PPM
 from oddspan.sim.local import play
 from oddspan.site.excerpt import Excerpt
 from oddspan.site.model import Site
 from oddspan.site.reach import most_loaded, wired_gateways
-from oddspan.site.settings import DRIFT_PPM
-from oddspan.telemetry.life import LEAST_YEARS, cautious_uc, is_too_short, life_words, projected_uc, years_of
 
 MOST_SHARE: Final = 0.2
 LEAST_COVERAGE: Final = 0.99

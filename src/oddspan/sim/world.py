@@ -6,8 +6,8 @@ from collections.abc import Callable, Iterable, Mapping
 import numpy as np
 from numpy.typing import NDArray
 
-from oddspan.mesh.radio import Firmware
-from oddspan.mesh.settings import Settings
+from oddspan.protocol.radio import Firmware
+from oddspan.protocol.settings import Settings
 from oddspan.sim.links import LossyLinks
 from oddspan.sim.medium import World
 from oddspan.sim.meter import Meters

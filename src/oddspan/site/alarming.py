@@ -11,9 +11,9 @@ import numpy as np
 
 from oddspan.detect.exact import Ints
 from oddspan.detect.limits import LimitName, Limits
+from oddspan.readings.temperatures import RANGE_C
+from oddspan.settings.values import baselines
 from oddspan.site.model import Site
-from oddspan.site.temperatures import RANGE_C
-from oddspan.site.values import baselines
 
 _NAMED: Final = 6
 

@@ -8,8 +8,8 @@ import numpy as np
 from msgspec import structs
 from numpy.typing import NDArray
 
+from oddspan.settings.schema import Learning
 from oddspan.site.model import Channel, Site
-from oddspan.site.settings import Learning
 
 NAMED: Final = 5
 """A line names so many nodes, and counts the rest."""

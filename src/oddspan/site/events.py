@@ -11,13 +11,13 @@ from typing import Final, get_args
 
 import numpy as np
 
-from oddspan.site import limits
-from oddspan.site.formats.numerals import is_empty
-from oddspan.site.formats.roster import Index
-from oddspan.site.formats.sheet import Rows
-from oddspan.site.formats.table import Table
+from oddspan.readings.numerals import is_empty
+from oddspan.readings.roster import Index
+from oddspan.readings.sheet import Rows
+from oddspan.readings.table import Table
+from oddspan.settings import limits
+from oddspan.settings.schema import FREQUENCIES, SLOTS_PER_SECOND
 from oddspan.site.model import Action, FaultEvent, Site
-from oddspan.site.settings import FREQUENCIES, SLOTS_PER_SECOND
 
 ACTIONS: Final[tuple[Action, ...]] = get_args(Action)
 _COLUMNS: Final = ("round", "second", "action", "a", "b", "value", "frequencies")

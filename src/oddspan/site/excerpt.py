@@ -7,10 +7,10 @@ from typing import Final
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from oddspan.settings.values import Readings
 from oddspan.site import graph
 from oddspan.site.links import Links
 from oddspan.site.model import FaultEvent, Site
-from oddspan.site.values import Readings
 
 _CROWD: Final = 50
 """Made-up readings spread over as many thresholds as the channel has sensors, over so many times k.

@@ -16,12 +16,12 @@ import tomli_w
 from msgspec import Struct
 
 from oddspan.errors import UserError
-from oddspan.site import limits
-from oddspan.site.formats.roster import find_per_kelvin
-from oddspan.site.formats.table import Table
-from oddspan.site.formats.text import as_text, open_text
+from oddspan.readings.roster import find_per_kelvin
+from oddspan.readings.table import Table
+from oddspan.readings.text import as_text, open_text
+from oddspan.settings import limits
+from oddspan.settings.file import read_settings
 from oddspan.site.held import HeldFile
-from oddspan.site.settings_file import read_settings
 
 FileName = Literal["site.toml", "sensors.csv", "gateways.csv", "links.csv"]
 REVISED: Final[tuple[FileName, ...]] = get_args(FileName)

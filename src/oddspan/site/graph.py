@@ -7,12 +7,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from oddspan.errors import UserError
-from oddspan.site import limits
-from oddspan.site.formats.roster import Index
-from oddspan.site.formats.table import Table
-from oddspan.site.formats.text import shown
+from oddspan.readings.roster import Index
+from oddspan.readings.table import Table
+from oddspan.readings.text import shown
+from oddspan.settings import limits
+from oddspan.settings.schema import Radio
 from oddspan.site.links import Links, hop_bytes, search
-from oddspan.site.settings import Radio
 
 _COLUMNS: Final = ("a", "b", "loss")
 _EXPORTED: Final = ("basis", "measured", "surveyed", "a_to_b", "b_to_a", "in_use", "poor")

@@ -11,18 +11,18 @@ import numpy as np
 from msgspec import Struct, structs
 
 from oddspan.errors import UserError
+from oddspan.readings.cache import NoScratchError
+from oddspan.readings.recording import ranges
+from oddspan.readings.roster import Index
+from oddspan.readings.spool import ANEW
+from oddspan.readings.temperatures import NO_FILE
+from oddspan.readings.text import shown
+from oddspan.settings.schema import how_to_add
 from oddspan.site.differences import differences, may_match
 from oddspan.site.files import SCRIPT, SiteFiles
-from oddspan.site.formats.cache import NoScratchError
-from oddspan.site.formats.roster import Index
-from oddspan.site.formats.spool import ANEW
-from oddspan.site.formats.text import shown
 from oddspan.site.load import open_files, settings_of
 from oddspan.site.model import Site
-from oddspan.site.recording import ranges
 from oddspan.site.revised import RevisedSite
-from oddspan.site.settings import how_to_add
-from oddspan.site.temperatures import NO_FILE
 
 AT_A_START: Final = "saved by `oddspan up`"
 """The comment of a revision that comes from the folder, before any host has begun to play."""

@@ -5,12 +5,12 @@ from pathlib import Path
 from typing import Final
 
 from oddspan.errors import UserError
+from oddspan.readings.text import require_one_encoding
+from oddspan.settings.file import read_settings
+from oddspan.settings.schema import SiteSettings, suggest
 from oddspan.site.files import SiteFiles
-from oddspan.site.formats.text import require_one_encoding
 from oddspan.site.held import HeldFile
 from oddspan.site.model import Channel, FaultEvent, Site
-from oddspan.site.settings import SiteSettings, suggest
-from oddspan.site.settings_file import read_settings
 
 __all__ = ["Channel", "FaultEvent", "Site", "load_site"]
 

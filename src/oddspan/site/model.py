@@ -19,19 +19,19 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from oddspan.errors import UserError
-from oddspan.site import limits
-from oddspan.site.dating import Dating
+from oddspan.readings.dating import Dating
+from oddspan.settings import limits
+from oddspan.settings.relays import RELAY, RELAY_NAME
+from oddspan.settings.schema import SLOTS_PER_SECOND, Channel, ReadingsSettings, SiteSettings
+from oddspan.settings.values import Readings, baselines, in_range, no_readings, to_steps
 from oddspan.site.files import SiteFiles, read_script
 from oddspan.site.held import HeldFile
 from oddspan.site.links import Links, hop_bytes, search
-from oddspan.site.relays import RELAY, RELAY_NAME
-from oddspan.site.settings import SLOTS_PER_SECOND, Channel, ReadingsSettings, SiteSettings
 from oddspan.site.survey import Extent, Survey
-from oddspan.site.values import Readings, baselines, in_range, no_readings, to_steps
 
 if TYPE_CHECKING:
-    from oddspan.site.recording import Gauges, Recording
-    from oddspan.site.temperatures import Thermometers
+    from oddspan.readings.recording import Gauges, Recording
+    from oddspan.readings.temperatures import Thermometers
 
 __all__ = ["Action", "Channel", "FaultEvent", "Site"]
 

@@ -19,17 +19,17 @@ from msgspec import DecodeError, Struct, msgpack, structs
 from numpy.typing import ArrayLike, NDArray
 
 from oddspan.errors import UserError
+from oddspan.readings.columns import sensor_and_unit
+from oddspan.readings.recording import Gauges
+from oddspan.readings.roster import Index
+from oddspan.settings.schema import ReadingsSettings
+from oddspan.settings.values import Readings
 from oddspan.site.events import read_events
 from oddspan.site.files import SiteFiles
-from oddspan.site.formats.columns import sensor_and_unit
-from oddspan.site.formats.roster import Index
 from oddspan.site.links import Links
 from oddspan.site.load import open_files, settings_of
 from oddspan.site.model import SPARE_HOPS, FaultEvent, Site, ValuesAre, edges_of, within
 from oddspan.site.numbering import Numbering, Turnover
-from oddspan.site.recording import Gauges
-from oddspan.site.settings import ReadingsSettings
-from oddspan.site.values import Readings
 
 log = logging.getLogger(__name__)
 

@@ -12,20 +12,21 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from oddspan.errors import UserError
-from oddspan.site import graph, limits
+from oddspan.readings.cache import cached
+from oddspan.readings.recording import Copy, Gauges, Recording
+from oddspan.readings.roster import Index, read_roster, some
+from oddspan.readings.spool import Contents
+from oddspan.readings.table import Table
+from oddspan.readings.temperatures import NO_FILE, Thermometers
+from oddspan.readings.units import unit_fault
+from oddspan.settings import limits
+from oddspan.settings.schema import Channel, SiteSettings, how_to_set
+from oddspan.settings.values import Readings, no_readings
+from oddspan.site import graph
 from oddspan.site.due import unknown_names
 from oddspan.site.events import event_notices, read_events
-from oddspan.site.formats.cache import cached
-from oddspan.site.formats.roster import Index, read_roster, some
-from oddspan.site.formats.spool import Contents
-from oddspan.site.formats.table import Table
-from oddspan.site.formats.units import unit_fault
 from oddspan.site.links import Links, hop_bytes
 from oddspan.site.model import FaultEvent, Site
-from oddspan.site.recording import Copy, Gauges, Recording
-from oddspan.site.settings import Channel, SiteSettings, how_to_set
-from oddspan.site.temperatures import NO_FILE, Thermometers
-from oddspan.site.values import Readings, no_readings
 
 _LISTED_IN: Final = "sensors.csv or gateways.csv"
 _DAY_S: Final = 86_400

@@ -3,8 +3,8 @@
 from collections.abc import Container, Mapping
 from typing import NamedTuple, Self
 
-from oddspan.mesh.radio import EXCHANGE_SLOTS
-from oddspan.mesh.wire import Answer
+from oddspan.protocol.radio import EXCHANGE_SLOTS
+from oddspan.protocol.wire import Answer
 
 
 class Audience(NamedTuple):

@@ -19,17 +19,17 @@ from oddspan.api.revocations import Revocations
 from oddspan.log.decision import Decision, time_of
 from oddspan.log.notes import OPENING
 from oddspan.log.record import Note, RoundRecord
-from oddspan.mesh.wire import Fetched, Wants
 from oddspan.net.config import Address, Cluster
 from oddspan.net.keys import token_for
+from oddspan.protocol.health import HostHealth
+from oddspan.protocol.wire import Fetched, Wants
 from oddspan.site.files import SiteFiles
 from oddspan.site.history import History, SiteRevision
 from oddspan.site.model import Site
-from oddspan.station.desk_thread import DeskThread
-from oddspan.station.lender import Lender
+from oddspan.station.deposit_exchange import DepositExchange
 from oddspan.station.peer_clocks import PeerClocks
+from oddspan.station.port_thread import PortThread
 from oddspan.station.replica_thread import HUNG_S, ReplicaThread
-from oddspan.telemetry.health import HostHealth
 
 MOST_TROUBLES: Final = 3
 
@@ -74,20 +74,20 @@ class StationBackend:
     def __init__(
         self,
         pair: ReplicaThread,
-        desk: DeskThread,
+        port_server: PortThread,
         troubles: Callable[[], list[str]] = list,
         clocks: PeerClocks | None = None,
-        lender: Lender | None = None,
+        deposit_exchange: DepositExchange | None = None,
     ) -> None:
         """`troubles` is the endpoint's."""
         self._troubles = troubles
-        self._lender = lender or Lender(())
+        self._deposit_exchange = deposit_exchange or DepositExchange(())
         self._clocks = clocks or PeerClocks(())
-        self._clocks.shown_error_s = lambda: desk.clock_error_s()
+        self._clocks.shown_error_s = lambda: port_server.clock_error_s()
         pair.revisions.clock_error_s = self._clocks.error_s
         self._pair = pair
         self._replica_node = pair.replica_node
-        self._desk = desk
+        self._port_server = port_server
 
     @property
     def site(self) -> Site:
@@ -114,14 +114,14 @@ class StationBackend:
     def status(self) -> Status:
         status = self._replica_node.status
         hung = "its disk does not answer" if self._pair.busy_s > HUNG_S else None
-        standstill = self._desk_hung or self._desk.desk.standstill
+        standstill = self._port_server_hung or self._port_server.port_server.standstill
         stalls: dict[Part, str | None] = {
             "log": hung or (status.reason if status.stalled else status.damage),
             "rounds": standstill,
         }
         if len(troubles := self._troubles()) > MOST_TROUBLES:
             troubles[MOST_TROUBLES:] = [f"{len(troubles) - MOST_TROUBLES:,} more peers are refused"]
-        of_feed = fed.warning if (fed := self._desk.desk.intake.fed) else None
+        of_feed = fed.warning if (fed := self._port_server.port_server.intake.fed) else None
         return Status(
             name=status.name,
             leader=status.leader,
@@ -141,31 +141,31 @@ class StationBackend:
         )
 
     def set_wanted(self, wanted: Wanted) -> None:
-        self._desk.desk.set_wanted(wanted)
+        self._port_server.port_server.set_wanted(wanted)
 
     @property
     def recorded(self) -> bool:
-        return self._desk.desk.courier.recorded
+        return self._port_server.port_server.fetch_dispatcher.recorded
 
     def offers(self) -> list[Fetched] | None:
-        courier = self._desk.desk.courier
-        return None if courier.lockstep else [*courier.offers.values()]
+        fetch_dispatcher = self._port_server.port_server.fetch_dispatcher
+        return None if fetch_dispatcher.lockstep else [*fetch_dispatcher.offers.values()]
 
     def set_wants(self, wants: dict[int, Wants]) -> None:
-        self._desk.desk.courier.wants = wants
+        self._port_server.port_server.fetch_dispatcher.wants = wants
 
     def set_fit(self, fit: bool) -> None:
-        self._replica_node.set_fit(fit and not self._desk_hung)
+        self._replica_node.set_fit(fit and not self._port_server_hung)
 
     @property
-    def _desk_hung(self) -> str | None:
-        late = self._desk.busy_s > max(HUNG_S, self.site.round_seconds)
+    def _port_server_hung(self) -> str | None:
+        late = self._port_server.busy_s > max(HUNG_S, self.site.round_seconds)
         return "judging one round is taking longer than a round" if late else None
 
     def start_time(self) -> datetime:
         if identity := self._replica_node.status.identity:
             return identity.start_time
-        if not (queue := self._desk.unqueued.queue):
+        if not (queue := self._port_server.unqueued.queue):
             raise Unavailable("this station holds no log")
         return datetime.now(UTC) - timedelta(seconds=queue.frontier.rounds * self.site.round_seconds)
 
@@ -190,29 +190,31 @@ class StationBackend:
         return self._replica_node.reader.late(first, limit)
 
     def borrowed(self, seal: bytes) -> History | None:
-        return self._desk.desk.config.borrowed.get(seal)
+        return self._port_server.port_server.config.borrowed.get(seal)
 
     def recounts(self) -> int:
-        queue = self._desk.unqueued.queue
+        queue = self._port_server.unqueued.queue
         return queue.recounts if queue else self._replica_node.status.recounts
 
     @property
     def _pending_count(self) -> int:
-        queue = self._desk.unqueued.queue
+        queue = self._port_server.unqueued.queue
         return len(queue.drafts) if queue else self._replica_node.status.pending
 
     def first_unsaved(self) -> int:
-        return 0 if self._pair.caught_up else self._desk.desk.first_new
+        return 0 if self._pair.caught_up else self._port_server.port_server.first_new
 
     async def pending(self, limit: int, first: int = 0) -> Sequence[Decision]:
         if not self._pending_count:
             return []
         first = max(first, self._replica_node.status.rounds)
-        return await asyncio.to_thread(self._replica_node.pending, first, limit, self._desk.unqueued.queue)
+        return await asyncio.to_thread(
+            self._replica_node.pending, first, limit, self._port_server.unqueued.queue
+        )
 
     async def pending_late(self, limit: int, first: int) -> Sequence[LateVerdict | None]:
         late = await asyncio.to_thread(
-            self._replica_node.pending_late, first, limit, self._desk.unqueued.queue
+            self._replica_node.pending_late, first, limit, self._port_server.unqueued.queue
         )
         return [LateVerdict(rounds, verdict) if verdict else None for rounds, verdict in late]
 
@@ -249,10 +251,10 @@ class StationBackend:
         return self._clocks.error_s()
 
     def health(self) -> Sequence[HostHealth]:
-        return list(self._desk.desk.peers.health.values())
+        return list(self._port_server.port_server.peers.health.values())
 
     async def holdings(self, meshes: Sequence[int]) -> dict[int, Holding]:
-        return await self._lender.holdings(meshes)
+        return await self._deposit_exchange.holdings(meshes)
 
     def subscribe(self, wake: Callable[[], None]) -> None:
         self._pair.subscribers.append(wake)

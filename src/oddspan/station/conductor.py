@@ -26,9 +26,9 @@ from numpy.typing import NDArray
 from oddspan.detect.method import CLASSIC, DETECTOR
 from oddspan.detect.query import ChannelQuery, Query
 from oddspan.log.decision import Decision, refused
-from oddspan.mesh.radio import EXCHANGE_SLOTS
-from oddspan.mesh.settings import Settings
-from oddspan.mesh.wire import FEW_GATEWAYS, Answer, Ask, Finish
+from oddspan.protocol.radio import EXCHANGE_SLOTS
+from oddspan.protocol.settings import Settings
+from oddspan.protocol.wire import FEW_GATEWAYS, Answer, Ask, Finish
 from oddspan.station.audience import Audience
 from oddspan.station.beyond import with_limits
 from oddspan.station.coverage import GatewayRosters

@@ -24,7 +24,7 @@ from oddspan.log.calendar import (
     undated,
 )
 from oddspan.log.decision import Decision
-from oddspan.port.names import RoundName
+from oddspan.protocol.names import RoundName
 
 AGREEMENT_MS: Final = 2000
 """Rounds stay evenly spaced until the clocks disagree with that by more. Less would let delays show."""

@@ -13,14 +13,14 @@ import numpy as np
 from msgspec import structs
 
 from oddspan.api.holdings import Holding
-from oddspan.mesh.wire import Answer, Custody, Deposit, Finish, Mandate
+from oddspan.protocol.wire import Answer, Custody, Deposit, Finish, Mandate
 from oddspan.site.model import Site
 from oddspan.station.conductor import Word
 from oddspan.station.spill import Spilled, SpillFile
 
 _SILENT_ROUNDS: Final = 3
 """A gateway that is still connected is absent once it has not answered in so many."""
-_MOST_WARDS: Final = 3
+_MOST_ADOPTED_MESHES: Final = 3
 """Of one deputy. A trunk through more meshes would not fit the round."""
 _MOST_RANKED: Final = 100
 """Newly absent gateways in one round. Ranking one's candidates takes 30 ms, so any others wait their turn."""
@@ -57,7 +57,7 @@ class Deputies:
         self._site: Site | None = None
         self._candidates: dict[int, list[int]] = {}
         self._named: tuple[int, dict[int, list[int]]] = -1, {}
-        """A round, and each deputy's wards in it."""
+        """A round, and each deputy's adopted meshes in it."""
 
     def note(self, answer: Answer) -> None:
         if not (custody := answer.custody):
@@ -108,15 +108,17 @@ class Deputies:
             for row, slot, word in words
         ]
 
-    def _mandate(self, row: int, wards_of: dict[int, list[int]]) -> Mandate:
-        held, custody, wards = self._deposits, self._answered[row][1], wards_of.get(row, [])
-        news = [mesh for mesh in (row, *wards) if mesh in held and held[mesh].deposit.gateway != row]
+    def _mandate(self, row: int, adopted_meshes_of: dict[int, list[int]]) -> Mandate:
+        held, custody, adopted_meshes = self._deposits, self._answered[row][1], adopted_meshes_of.get(row, [])
+        news = [mesh for mesh in (row, *adopted_meshes) if mesh in held and held[mesh].deposit.gateway != row]
         deposits = {mesh: whole for mesh in (*news, *custody.wants) if (whole := self._whole(mesh))}
         latest = self._latest.get(row)
-        return Mandate(wards, deposits, not latest or latest.deposit.round != custody.deposited)
+        return Mandate(adopted_meshes, deposits, not latest or latest.deposit.round != custody.deposited)
 
     def _name(self, number: int, site: Site, up: Set[int]) -> dict[int, list[int]]:
-        """A ward stays with whoever has served it last. One beyond another ward goes with that one."""
+        """An adopted mesh stays with whoever has served it last. One beyond another adopted mesh goes with
+        that one.
+        """
         if site is not self._site:
             self._site, self._candidates = site, {}
         elif number <= self._named[0]:
@@ -127,7 +129,7 @@ class Deputies:
         absent = [row for row in rows if number - last[row] >= (_SILENT_ROUNDS if row in up else 1)]
         serving = {row: row for row in self._answered.keys() & last.keys() - set(absent)}
         load, most_ranked = Counter[int](), len(self._candidates) + _MOST_RANKED
-        for _ in range(_MOST_WARDS):
+        for _ in range(_MOST_ADOPTED_MESHES):
             reached = dict(serving)
             for row in (each for each in absent if each not in serving):
                 if row not in self._candidates:
@@ -136,7 +138,7 @@ class Deputies:
                         continue
                     self._candidates[row] = _candidates(site, row)
                 able = [reached[each] for each in self._candidates[row] if each in reached]
-                if able := [each for each in able if load[each] < _MOST_WARDS]:
+                if able := [each for each in able if load[each] < _MOST_ADOPTED_MESHES]:
                     holder = self._deposits[row].deposit.gateway if row in self._deposits else None
                     serving[row] = holder if holder in able else able[0]
                     load[serving[row]] += 1

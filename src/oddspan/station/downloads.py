@@ -15,6 +15,7 @@ from typing import Final
 import msgspec
 from msgspec import structs
 
+from oddspan.downloads.bookmarks import Bookmark
 from oddspan.errors import DecodeError
 from oddspan.log.database import StoreError
 from oddspan.log.decision import Decision
@@ -23,8 +24,7 @@ from oddspan.log.reader import StoreReader
 from oddspan.log.record import Note, is_placeholder
 from oddspan.log.status import ReplicaStatus
 from oddspan.log.values import sensors_with_values
-from oddspan.port.downloads import LogEnd, Placing, Playing, Stated, Unmarked, Waiting
-from oddspan.site.bookmarks import Bookmark
+from oddspan.protocol.downloads import LogEnd, Placing, Playing, Stated, Unmarked, Waiting
 
 GATHER_S: Final = 3.0
 """An offer waits this long for the other hosts, which may have begun later rounds."""

@@ -16,7 +16,7 @@ from oddspan.log.late import LATE, late_id, verdict_of
 from oddspan.log.reader import StoreReader
 from oddspan.log.record import Note
 from oddspan.log.status import ReplicaStatus
-from oddspan.port.fed import Fed, LogEntry, LogPage, Recalled, Receipt
+from oddspan.protocol.fed import Fed, LogEntry, LogPage, Recalled, Receipt
 from oddspan.station.config_sync import ConfigSync
 
 PAGE_ENTRIES: Final = 512

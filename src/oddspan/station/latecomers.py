@@ -2,7 +2,7 @@
 
 from typing import Final, NamedTuple
 
-from oddspan.mesh.wire import Answer
+from oddspan.protocol.wire import Answer
 
 LATE_ROUNDS: Final = 6
 """A sensor that has needed a repair in so many rounds in a row is waited for. A reboot takes fewer."""

@@ -8,11 +8,11 @@ from typing import Final
 
 from msgspec import structs
 
-from oddspan.mesh.radio import EXCHANGE_SLOTS
 from oddspan.net.transport import HOSTS_PER_S
-from oddspan.port.hostlink import HostToStation, StationToHost
-from oddspan.port.messages import REPORT_S, StationToGateway
-from oddspan.site.settings import SLOTS_PER_SECOND
+from oddspan.protocol.hostlink import HostToStation, StationToHost
+from oddspan.protocol.messages import REPORT_S, StationToGateway
+from oddspan.protocol.radio import EXCHANGE_SLOTS
+from oddspan.settings.schema import SLOTS_PER_SECOND
 from oddspan.station.clock import Clock
 from oddspan.station.peers import Peers
 from oddspan.station.succession import Succession

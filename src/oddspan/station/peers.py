@@ -10,17 +10,17 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from oddspan.net.config import Cluster
-from oddspan.port.messages import GatewayToStation, Saved
-from oddspan.port.names import Names, RoundName
+from oddspan.protocol.health import HostHealth
+from oddspan.protocol.messages import GatewayToStation, Saved
+from oddspan.protocol.names import Names, RoundName
+from oddspan.settings.schema import SLOTS_PER_SECOND
 from oddspan.site.model import Site
-from oddspan.site.settings import SLOTS_PER_SECOND
 from oddspan.station.setup import peer_of
-from oddspan.telemetry.health import HostHealth
 
 KEPT_REPORTS: Final = 32
 
 
-class Era(NamedTuple):
+class RevisionInterval(NamedTuple):
     """The station's log, as far as the port goes by it."""
 
     log: str = ""

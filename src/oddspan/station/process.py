@@ -1,8 +1,8 @@
-"""The station process: sockets, clocks and threads around the pair's replica, the desk and the web.
+"""The station process: sockets, clocks and threads around the pair's replica, the port server and the web.
 
     event loop     every socket: gateways, the other stations, HTTP. It never touches the disk or a histogram.
     replica thread the replicated log. It waits for each sync before it speaks to the other stations.
-    desk thread    the gateways' reports, and the pruning and refining that turn them into decisions.
+    port server thread    the gateways' reports, and the pruning and refining that turn them into decisions.
 
 So a slow disk delays no query, a hard round delays no heartbeat, and neither delays an operator. The threads
 share only queues and frozen snapshots.
@@ -25,10 +25,10 @@ from oddspan.net.transport import Endpoint, Handler, is_crowded
 from oddspan.runtime.files import exclusive
 from oddspan.runtime.process import run_process, together
 from oddspan.runtime.tasks import started
-from oddspan.site.limits import MAX_ROUND_SECONDS
+from oddspan.settings.limits import MAX_ROUND_SECONDS
 from oddspan.site.load import load_site
 from oddspan.site.model import Site
-from oddspan.station.lender import Lender
+from oddspan.station.deposit_exchange import DepositExchange
 from oddspan.station.peer_clocks import PeerClocks
 from oddspan.station.replica_thread import LogExchanged, ReplicaThread
 
@@ -39,7 +39,7 @@ CACHES: Final = "derived.sqlite", "values.sqlite", "exceedances.sqlite"
 SWITCH_S: Final = 0.00005
 """After each socket call, the event loop waits this long to get the interpreter back from a busy thread.
 
-At Python's own 5 ms, a station with 1,000 hosts stops answering for as long as its desk computes.
+At Python's own 5 ms, a station with 1,000 hosts stops answering for as long as its port server computes.
 """
 COLLECT_OBJECTS: Final = 50_000
 """At Python's own 700, the collector walks a round's Answers again and again while they come in."""
@@ -75,14 +75,14 @@ async def _serve(cluster: Cluster, name: str, folder: Path, listen: Address | No
     names = cluster.station_names
     pair = ReplicaThread(cluster, name, folder, site)
     others = [each for each in names if each != name]
-    clocks, lender = PeerClocks(others), Lender(others)
+    clocks, deposit_exchange = PeerClocks(others), DepositExchange(others)
 
     def from_station(peer: str, message: object) -> None:
         if isinstance(message, ClockSample):
             clocks.receive(peer, message)
             pair.window.hear(endpoint, peer, message)
         elif isinstance(message, Borrowing | Lending):
-            lender.receive(peer, message)
+            deposit_exchange.receive(peer, message)
         else:
             pair.handler.message(peer, message)
 
@@ -99,15 +99,18 @@ async def _serve(cluster: Cluster, name: str, folder: Path, listen: Address | No
     # In lockstep the other stations only keep the log, and the rest would be most of their cost.
     if name == names[0] or not cluster.lockstep:
         from oddspan.station.backend import StationBackend, note_downloads, note_start, web_options
-        from oddspan.station.desk_thread import DeskThread
+        from oddspan.station.port_thread import PortThread
         from oddspan.station.services import run_services
 
-        desk, options = DeskThread(cluster, site, pair), web_options(cluster, name, folder)
-        handlers[cluster.peer_role], lender.own = desk.handler, lambda mesh: desk.desk.holding(mesh)
+        port_server, options = PortThread(cluster, site, pair), web_options(cluster, name, folder)
+        handlers[cluster.peer_role], deposit_exchange.own = (
+            port_server.handler,
+            lambda mesh: port_server.port_server.holding(mesh),
+        )
         parts += [
-            desk.run,
+            port_server.run,
             lambda endpoint: run_services(
-                StationBackend(pair, desk, endpoint.troubles, clocks, lender), options
+                StationBackend(pair, port_server, endpoint.troubles, clocks, deposit_exchange), options
             ),
         ]
         note_start(pair, name, bool(cluster.webhook))
@@ -117,7 +120,7 @@ async def _serve(cluster: Cluster, name: str, folder: Path, listen: Address | No
     if is_crowded(cluster):
         parts.append(lambda endpoint: _collect_between_rounds(pair))
     gc.freeze()
-    endpoint = lender.endpoint = Endpoint(cluster, name, site.round_slots, handlers)
+    endpoint = deposit_exchange.endpoint = Endpoint(cluster, name, site.round_slots, handlers)
     with closing(pair.replica_node):
         try:
             await endpoint.listen(listen)
@@ -136,5 +139,5 @@ async def _collect_between_rounds(pair: ReplicaThread) -> None:
         rounds, until_s = pair.replica_node.status.rounds, time.monotonic() + MAX_ROUND_SECONDS
         while rounds == pair.replica_node.status.rounds and time.monotonic() < until_s:
             await asyncio.sleep(1)
-        await asyncio.sleep(2)  # The desk forgets the round meanwhile, and the clients get it.
+        await asyncio.sleep(2)  # The port server forgets the round meanwhile, and the clients get it.
         gc.collect()

@@ -57,7 +57,7 @@ class ReplicaThread(Worker):
         self.opening = ""
         """The id of the note of this start."""
         self.judges_without_log = False
-        """The desk has begun to. All that was worked out so is void once there is a log."""
+        """The port server has begun to. All that was worked out so is void once there is a log."""
         self._heard_s = time.monotonic()
         self._logged = ""
         self._beats: dict[str, Heartbeat | None] = {}

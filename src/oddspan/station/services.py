@@ -2,8 +2,8 @@
 
 import socket
 
-from oddspan.alerting.service import Alerting
 from oddspan.api.backend import Backend, WebOptions
+from oddspan.paging.service import Alerting
 from oddspan.runtime.process import together
 from oddspan.web.server import check_options, serve
 

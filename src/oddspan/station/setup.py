@@ -8,10 +8,10 @@ from msgspec import structs
 from oddspan.detect.plan import blind
 from oddspan.detect.query import ChannelQuery, Query
 from oddspan.mesh.baselines import raw
-from oddspan.mesh.settings import Protocol, Settings
 from oddspan.net.config import Cluster
+from oddspan.protocol.settings import Protocol, Settings
+from oddspan.settings.relays import RELAY
 from oddspan.site.model import Site
-from oddspan.site.relays import RELAY
 from oddspan.station.conductor import Conductor
 from oddspan.station.coverage import UNUSED
 from oddspan.station.watcher import Watcher

@@ -12,12 +12,12 @@ from msgspec import structs
 
 from oddspan.api.backend import Wanted
 from oddspan.log.decision import LACKS_REVISION, Decision, Explanation
-from oddspan.mesh.settings import Settings
-from oddspan.mesh.wire import Answer
+from oddspan.protocol.settings import Settings
+from oddspan.protocol.wire import Answer
 from oddspan.site.history import History
 from oddspan.station.conductor import KEPT_ROUNDS, Word
-from oddspan.station.courier import Courier
 from oddspan.station.deputies import Deputies
+from oddspan.station.fetch_dispatcher import FetchDispatcher
 from oddspan.station.setup import conductor_for
 
 
@@ -27,7 +27,7 @@ class Succession:
     def __init__(self, history: History, settings: Settings, lockstep: bool) -> None:
         self.wanted: Wanted | None = None
         """For the watch list. Any thread may set it."""
-        self.courier = Courier(settings.protocol, lockstep)
+        self.fetch_dispatcher = FetchDispatcher(settings.protocol, lockstep)
         self.answered = 0
         """The latest slot in which an Answer was sent."""
         self._history, self._settings, self._lockstep = history, settings, lockstep
@@ -95,7 +95,7 @@ class Succession:
         self._note(answer)
         self.deputies.note(answer)
         if self._history.has(answer.revision, answer.digest):
-            self.courier.hear(answer)
+            self.fetch_dispatcher.hear(answer)
         self._pass_on(answer)
 
     def forget(self, before: int) -> None:
@@ -135,7 +135,7 @@ class Succession:
 
     def instruct(self, words: list[Word]) -> list[Word]:
         """Adds to each Finish whose meshes to serve, and which histories to fetch. It can take seconds."""
-        return self.courier.instruct(self.deputies.instruct(words, self._site, self._up))
+        return self.fetch_dispatcher.instruct(self.deputies.instruct(words, self._site, self._up))
 
     def drain(self, bare: bool = False) -> tuple[list[Word], list[Decision]]:
         """If `bare`, the caller must `instruct` the words, and may first send the verdicts on their way."""
@@ -147,7 +147,7 @@ class Succession:
             said, decided = self._conductor.drain(until=min(later, default=None))
             words += said if bare else self.instruct(said)
             for decision in map(self._published, decided):
-                self.courier.follow(decision, self._site)
+                self.fetch_dispatcher.follow(decision, self._site)
                 decisions.append(decision)
             if (revision := self._in_force()) <= self._site.revision:
                 return words, decisions

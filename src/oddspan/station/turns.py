@@ -13,10 +13,10 @@ from collections import deque
 from collections.abc import Iterable
 
 from oddspan.log.decision import Decision
-from oddspan.mesh.radio import EXCHANGE_SLOTS
-from oddspan.mesh.wire import Answer
-from oddspan.port.hostlink import Outage
-from oddspan.port.messages import Words
+from oddspan.protocol.hostlink import Outage
+from oddspan.protocol.messages import Words
+from oddspan.protocol.radio import EXCHANGE_SLOTS
+from oddspan.protocol.wire import Answer
 from oddspan.station.succession import Succession
 
 

@@ -11,7 +11,7 @@ from oddspan.log.draft import Draft, draft_of
 from oddspan.log.node import ReplicaNode
 from oddspan.log.order import End
 from oddspan.log.queue import Queue
-from oddspan.port.names import RoundName
+from oddspan.protocol.names import RoundName
 
 
 class UnqueuedVerdicts:

@@ -5,9 +5,9 @@ from functools import partial
 from itertools import islice
 from typing import Final
 
-from oddspan.alarms.index import AlarmIndex
 from oddspan.api.models import Absence, Absences
 from oddspan.api.trends import saved_entries
+from oddspan.history.index import AlarmIndex
 from oddspan.log.decision import Decision, members
 from oddspan.web.service import WebService
 

@@ -12,12 +12,12 @@ from fastapi.middleware.cors import CORSMiddleware
 from fastapi.responses import FileResponse
 from fastapi.staticfiles import StaticFiles
 
-from oddspan.alerting.service import Alerting
 from oddspan.api.backend import Backend, Unavailable, WebOptions
 from oddspan.api.headers import STALE
 from oddspan.api.models import Problem
 from oddspan.errors import UserError
 from oddspan.log.database import StoreError
+from oddspan.paging.service import Alerting
 from oddspan.runtime.tasks import background
 from oddspan.web import (
     routes_alarms,

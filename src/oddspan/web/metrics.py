@@ -12,15 +12,15 @@ from prometheus_client import generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
 from oddspan.alarms.events import StoredAlarm
-from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.rules import LATCHED
-from oddspan.alarms.views import AlarmViews
 from oddspan.api.backend import Unavailable
 from oddspan.api.long import whole
 from oddspan.api.models import Batteries, Part, RoundStatus, RoundValues, RoundView
+from oddspan.history.index import AlarmIndex
+from oddspan.history.views import AlarmViews
 from oddspan.log.database import StoreError
+from oddspan.protocol.life import YEAR_S
 from oddspan.site.alarming import criteria_of
-from oddspan.telemetry.life import YEAR_S
 from oddspan.web.service import WebService
 
 CONTENT_TYPE: Final = "text/plain; version=0.0.4; charset=utf-8"

@@ -10,13 +10,13 @@ import msgspec
 from fastapi import APIRouter, HTTPException, Query, Response
 from pydantic import Field
 
-from oddspan.alarms.episodes import TimeWindow
-from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.notes import Act
 from oddspan.api.long import GAP, Long
 from oddspan.api.models import MOST_RESET, AlarmList, AlarmState, Change, Event, SensorHistory
 from oddspan.api.periods import NEVER_MS
 from oddspan.api.times import unix_ms
+from oddspan.history.episodes import TimeWindow
+from oddspan.history.index import AlarmIndex
 from oddspan.web.actions import OUTDATED, UNKNOWN, Key, Signed, nonce_for, save_once, sensor_number
 from oddspan.web.mistakes import Moment
 from oddspan.web.pages import streamed

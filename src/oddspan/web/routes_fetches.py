@@ -9,13 +9,13 @@ from fastapi import APIRouter, HTTPException, Query, Response
 from msgspec import structs
 from pydantic import Field
 
-from oddspan.alarms.fetches import snapshot_request
 from oddspan.api.fetched import Asked, FetchedHistory, Snapshot
 from oddspan.api.fetches import FetchViews
 from oddspan.exports.snapshot_table import as_csv
+from oddspan.history.fetches import snapshot_request
 from oddspan.log.decision import Decision
 from oddspan.log.fetches import HISTORY, OPERATOR, SNAPSHOT, Request, histories_of, snapshot_id
-from oddspan.mesh.recorded import recent_rounds
+from oddspan.protocol.recorded import recent_rounds
 from oddspan.site.model import Site
 from oddspan.web.access import Admitted
 from oddspan.web.actions import OUTDATED, UNKNOWN, Signed, saving, sensor_number

@@ -14,7 +14,7 @@ from fastapi.responses import StreamingResponse
 from oddspan.api.mesh import BatteryForecast, BatteryForecasts, MeshLink, MeshLinks, MeshRoutes, Missing
 from oddspan.diagnostics.inspector import Inspector
 from oddspan.exports.tables import inert
-from oddspan.site.limits import MAX_NAME_CHARS
+from oddspan.settings.limits import MAX_NAME_CHARS
 from oddspan.web.service import Station, WebService, answer
 from oddspan.web.turns import in_turn
 

@@ -8,9 +8,9 @@ from typing import Annotated
 from fastapi import APIRouter, Query, Response
 from fastapi.responses import PlainTextResponse
 
-from oddspan.alarms.views import AlarmViews
 from oddspan.api.backend import Unavailable
 from oddspan.api.models import Absences, Intervals, Layout, MeshHealth, SiteInfo
+from oddspan.history.views import AlarmViews
 from oddspan.log.database import StoreError
 from oddspan.web.absences import absences_in
 from oddspan.web.metrics import CONTENT_TYPE, exposition

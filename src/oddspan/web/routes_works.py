@@ -9,11 +9,11 @@ from fastapi import APIRouter, HTTPException, Response
 from pydantic import BaseModel, ConfigDict, Field, FiniteFloat
 
 from oddspan.alarms import notes
-from oddspan.alarms.index import AlarmIndex
 from oddspan.alarms.judge import Planned
 from oddspan.alarms.works import sensors_in
 from oddspan.api.models import Region, Works
 from oddspan.api.times import unix_ms
+from oddspan.history.index import AlarmIndex
 from oddspan.log.decision import members, ranges
 from oddspan.web.actions import OUTDATED, UNKNOWN, Key, Signed, nonce_for, save_once, sensor_number
 from oddspan.web.mistakes import Moment

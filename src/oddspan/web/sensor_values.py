@@ -6,7 +6,6 @@ from functools import partial
 from pathlib import Path
 from typing import Final
 
-from oddspan.alarms.histories import VALUE_BLOCK
 from oddspan.api.backend import Backend, Unavailable
 from oddspan.api.columns import ValueColumns
 from oddspan.api.models import SensorValue
@@ -14,6 +13,7 @@ from oddspan.api.readings import SavedReadings
 from oddspan.api.trends import saved_entries
 from oddspan.api.views import Views
 from oddspan.api.watch import StatusWatch
+from oddspan.history.histories import VALUE_BLOCK
 from oddspan.log.database import StoreError
 from oddspan.web.rendered import PAGE_BYTES
 from oddspan.web.turns import in_turn

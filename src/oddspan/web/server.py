@@ -12,10 +12,10 @@ from urllib.parse import urlsplit
 
 import uvicorn
 
-from oddspan.alerting.service import Alerting
 from oddspan.api.backend import Backend, WebOptions
 from oddspan.errors import UserError
 from oddspan.net.outbound import is_loopback
+from oddspan.paging.service import Alerting
 from oddspan.runtime.tasks import background, started
 from oddspan.runtime.trouble import Trouble
 from oddspan.web.acceptor import Acceptor

@@ -13,10 +13,6 @@ from typing import Annotated, Final, TypeVar
 import msgspec
 from fastapi import Depends, HTTPException, Request, Response
 
-from oddspan.alarms.index import AlarmIndex
-from oddspan.alarms.review import Review
-from oddspan.alarms.views import AlarmViews
-from oddspan.alerting.service import Alerting
 from oddspan.api import models
 from oddspan.api.backend import Backend, Unavailable, WebOptions
 from oddspan.api.downloads import Downloads
@@ -28,11 +24,15 @@ from oddspan.api.revisions import RevisionViews
 from oddspan.api.trends import Trends, saved_entries
 from oddspan.api.users import Users
 from oddspan.diagnostics.atlas import ChartCache
+from oddspan.history.index import AlarmIndex
+from oddspan.history.review import Review
+from oddspan.history.views import AlarmViews
 from oddspan.log.database import StoreError
 from oddspan.log.decision import Ranges
+from oddspan.paging.service import Alerting
+from oddspan.protocol.health import HostHealth
 from oddspan.runtime.process import together
 from oddspan.site.history import History, SiteRevision
-from oddspan.telemetry.health import HostHealth
 from oddspan.web.exceedances import StationExceedances
 from oddspan.web.previews import Previews
 from oddspan.web.rendered import RenderedRounds

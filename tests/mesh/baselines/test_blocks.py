@@ -8,9 +8,9 @@ from hypothesis import strategies as st
 from oddspan.errors import DecodeError
 from oddspan.mesh.baselines.packed import blocks
 from oddspan.mesh.baselines.packed.blocks import Chain
+from oddspan.settings.schema import Bridge
 from oddspan.site.bridge.write import write_generated
 from oddspan.site.load import load_site
-from oddspan.site.settings import Bridge
 
 KINDS, SENDER = 4, 7
 READINGS = st.integers(-50, 50) | st.integers(-(2**31), 2**31 - 1) | st.sampled_from([-(2**31), 2**31 - 1])

@@ -4,9 +4,9 @@ import pytest
 
 from harness.scenes import played
 from harness.sites import random_site
+from oddspan.settings.schema import Bridge
 from oddspan.site.bridge.write import write_generated
 from oddspan.site.load import load_site
-from oddspan.site.settings import Bridge
 
 BASELINES = ["packed", "classic", "raw"]
 

@@ -17,9 +17,9 @@ from oddspan.mesh.planner.schedule import PlannerInputs, draft, finish
 from oddspan.mesh.planner.trunk import Traffic
 from oddspan.mesh.planner.wear import Wear
 from oddspan.mesh.timetable import Timetable
+from oddspan.settings.schema import Bridge
 from oddspan.site.bridge.write import write_generated
 from oddspan.site.load import load_site
-from oddspan.site.settings import Bridge
 
 
 @pytest.fixture

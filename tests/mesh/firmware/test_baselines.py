@@ -6,8 +6,8 @@ from harness.scenes import check, unreached
 from harness.sites import edit_site, random_site, with_cells
 from oddspan.log.decision import members
 from oddspan.mesh.config.letters import Calibration, Letter
+from oddspan.readings.writing import write_csv
 from oddspan.sim.local import play
-from oddspan.site.formats.writing import write_csv
 from oddspan.site.load import load_site
 
 SENSORS, ROUNDS, REVISED = 80, 40, 6

@@ -28,7 +28,7 @@ from oddspan.mesh.routes import (
     TrunkRole,
     Way,
 )
-from oddspan.mesh.updates import Hail, NestedUpdate, Update
+from oddspan.mesh.updates import Invite, NestedUpdate, Update
 
 NODE, KINDS, ROUND = 700, 4, 5000
 HEADING = Heading((1, 4900), 5003)
@@ -56,7 +56,7 @@ def test_an_update_decodes_as_it_was_encoded():
         detours=(Detour(650, (5, 9, 650), (700, 703)), Detour(731, (8, 4), (1710,))),
         watches=(700, 826, 1710),
     )
-    update = Update(route, fallback, Hail(3, 17, 8, True), mend, Question((0, 4800, 0), [b"ab"]))
+    update = Update(route, fallback, Invite(3, 17, 8, True), mend, Question((0, 4800, 0), [b"ab"]))
     assert Update.decode(update.encode(NODE), HEADING, NODE) == update
 
 
@@ -66,17 +66,17 @@ def test_a_child_s_route_takes_half_the_bytes_inside_its_parent_s_update():
 
     first, second, low = Family(30, 12, 5), Family(95, 3, 6), Family(4, 1, 6)
     below = NestedUpdate(650, 40, Update(route(Seat(690, low, 0, 1))))
-    brood = (
-        NestedUpdate(690, -8, Update(route(Seat(NODE, first, 0, 2), low), letter=b"x", brood=(below,))),
+    bundle = (
+        NestedUpdate(690, -8, Update(route(Seat(NODE, first, 0, 2), low), letter=b"x", bundle=(below,))),
         NestedUpdate(720, 30, Update(route(Seat(NODE, first, 5, 1)))),
         NestedUpdate(730, 31, leaf := Update(route(Seat(NODE, second, 0, 1)))),
     )
-    update = Update(route(None, first, second), brood=brood)
+    update = Update(route(None, first, second), bundle=bundle)
     assert Update.decode(update.encode(NODE), HEADING, NODE) == update
     parcels = update.parcels(100)
     assert [each.to for each in parcels] == [(690, 92), (720, 130), (730, 131)]
-    assert Update.decode(parcels[0].update, HEADING, 690) == brood[0].update
-    added = len(update.encode(NODE)) - len(update._replace(brood=brood[:2]).encode(NODE))
+    assert Update.decode(parcels[0].update, HEADING, 690) == bundle[0].update
+    added = len(update.encode(NODE)) - len(update._replace(bundle=bundle[:2]).encode(NODE))
     alone = Parcel(Neighbour(NODE, 100), b"", parcels[2:])
     assert leaf.route and 2 * added <= len(downlink.encode(HEADING, alone, ROUND)) - 4
 

@@ -56,7 +56,7 @@ def test_a_region_that_is_really_dead_costs_the_others_no_time_and_no_further_sc
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_a_branch_with_no_way_out_goes_to_rest_and_so_looks_for_hails(tmp_path, firmware, seed):
+def test_a_branch_with_no_way_out_goes_to_rest_and_so_looks_for_invites(tmp_path, firmware, seed):
     """No aggregator misses a call for it, and its sensors take each other's values."""
     site = random_site(tmp_path, "chain", 15, degree=6, rounds=90)
     assert not any(route.cluster for route in installed(site).values())

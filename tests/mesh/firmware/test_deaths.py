@@ -124,10 +124,10 @@ def test_a_shift_ends_early_though_some_rounds_lose_a_strained_minority(tmp_path
     assert shifts.ledger.coming
 
 
-def test_a_hail_over_a_link_that_takes_no_cargo_does_not_replace_a_helper_that_does(tmp_path, firmware):
+def test_an_invite_over_a_link_that_takes_no_cargo_does_not_replace_a_helper_that_does(tmp_path, firmware):
     played(write_site(tmp_path, np.zeros((1, 3)), [(3, 0), (0, 1), (1, 2)]))
     sensor = firmware[1]
     with patch.object(Sweeper, "has_failed", lambda _, way: way == BEHIND):
         for sender in BEHIND, AHEAD, BEHIND:
-            list(sensor._wake(Beacon(sender, spread=False, hail=True, error=0)))
+            list(sensor._wake(Beacon(sender, spread=False, invite=True, error=0)))
     assert sensor._helper == AHEAD

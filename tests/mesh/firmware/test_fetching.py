@@ -10,14 +10,14 @@ from harness.known import cases, known_issue, symptom
 from harness.mesh.trunks import no_new_schedule
 from harness.scenes import event, power, routes_of, subtree, unreached, wrong_survey
 from harness.sites import edit_site, random_site, with_cells
-from oddspan.alarms.fetches import BUDGETS
+from oddspan.history.fetches import BUDGETS
 from oddspan.log.fetches import HISTORY
 from oddspan.log.values import values_of
 from oddspan.mesh.collect import relay
 from oddspan.mesh.collect.relay import Relay
+from oddspan.settings.schema import Bridge
 from oddspan.site.bridge.write import write_generated
 from oddspan.site.load import load_site
-from oddspan.site.settings import Bridge
 
 QUIET = {"strain": {"k": 3, "threshold": 500}}
 
@@ -121,7 +121,7 @@ def test_a_snapshot_recovers_the_unreached_and_says_why_the_rest_are_gone(tmp_pa
         ("waiting", 1, {"S35": "restarted", "S39": "unreached"}),
         ("done", 1, {"S35": "restarted", "S39": "unheard"}),
     ]
-    assert not scene.courier.wants
+    assert not scene.fetch_dispatcher.wants
 
 
 def test_a_round_without_its_gateway_is_recovered_though_the_gateway_reboots_again(tmp_path):

@@ -12,10 +12,10 @@ from harness.sites import random_site
 from oddspan.detect.plan import Planner
 from oddspan.mesh.gateway.deposits import opened
 from oddspan.mesh.gateway.mends import Mends
-from oddspan.mesh.wire import Answer, Custody, Deposit, Finish
+from oddspan.protocol.wire import Answer, Custody, Deposit, Finish
+from oddspan.settings.schema import Bridge
 from oddspan.site.bridge.write import write_generated
 from oddspan.site.load import load_site
-from oddspan.site.settings import Bridge
 from oddspan.station.deputies import Deputies
 
 

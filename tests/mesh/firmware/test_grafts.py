@@ -1,4 +1,4 @@
-"""A takeover does not come to a halt, though its ward has no fallback to the deputy."""
+"""A takeover does not come to a halt, though its adopted mesh has no fallback to the deputy."""
 
 from itertools import combinations, pairwise
 from math import dist
@@ -23,7 +23,7 @@ from oddspan.site.model import FaultEvent
 SENSORS, DEATH = 300, 3
 DEPUTY = SENSORS + 1
 TAKEOVER_ROUNDS = 8
-"""As `test_standby.py` allows a distant deputy for a far larger ward."""
+"""As `test_standby.py` allows a distant deputy for a far larger adopted mesh."""
 
 
 @pytest.fixture
@@ -39,11 +39,11 @@ def takeover(site, rounds, *events, **options):
 
 
 def way_in(site, firmware):
-    """The longest of the graft, from the deputy's own last sensor to the ward's far end."""
+    """The longest of the graft, from the deputy's own last sensor to the adopted mesh's far end."""
     takeover(site, 2)
-    routes, ward = firmware[DEPUTY].shifts.ledger.current.routes, site.members(0).tolist()
-    way = [max((node for node in ward if routes[node].role), key=lambda node: routes[node].role.lead)]
-    while way[-1] in ward:
+    routes, adopted_mesh = firmware[DEPUTY].shifts.ledger.current.routes, site.members(0).tolist()
+    way = [max((node for node in adopted_mesh if routes[node].role), key=lambda node: routes[node].role.lead)]
+    while way[-1] in adopted_mesh:
         way.append(routes[way[-1]].role.parent)
     return way[::-1]
 
@@ -64,27 +64,27 @@ def test_a_graft_goes_round_a_dead_link_that_nobody_can_report(site, firmware):
 
 
 @pytest.mark.parametrize("delay", [5, 10])
-def test_a_ward_is_served_within_eight_rounds_once_its_delayed_graft_can_reach_it(site, delay):
-    """All links out of the ward are dead for so many rounds. It goes to rest after seven."""
-    ward, links = set(site.members(0).tolist()), site.links(site.members(0))
+def test_an_adopted_mesh_is_served_within_eight_rounds_once_its_delayed_graft_can_reach_it(site, delay):
+    """All links out of the adopted mesh are dead for so many rounds. It goes to rest after seven."""
+    adopted_mesh, links = set(site.members(0).tolist()), site.links(site.members(0))
     cut = [
         event(site, number, 0, "link_loss", a, b, loss)
         for number, loss in [(DEATH, 1), (DEATH + delay, 0)]
         for a, b in zip(links.a.tolist(), links.b.tolist(), strict=True)
-        if not {a, b} <= ward | {SENSORS}
+        if not {a, b} <= adopted_mesh | {SENSORS}
     ]
     lacking = takeover(site, delay + 20, *cut)
     assert not lacking[-1]
     assert len(lacking[delay + TAKEOVER_ROUNDS]) <= SENSORS // 100
 
 
-def test_a_graft_avoids_the_long_dead_though_a_whole_ward_is_missing_too(site, firmware):
+def test_a_graft_avoids_the_long_dead_though_a_whole_adopted_mesh_is_missing_too(site, firmware):
     takeover(site, 2)
     absent = dict.fromkeys(range(150), 90) | {200: 10}
     assert firmware[DEPUTY]._charge._gone(100, absent) == {200: 10}
 
 
-def test_a_ward_gets_the_deputys_plan_though_the_delayed_final_call_comes_too_late(site, firmware):
+def test_an_adopted_mesh_gets_the_deputys_plan_though_the_delayed_final_call_comes_too_late(site, firmware):
     end = Collector.end
 
     def too_late(collector, plan, *more):
@@ -114,7 +114,7 @@ def test_a_sensor_that_is_owed_a_route_gets_its_part_of_a_graft_with_the_rest(si
     assert owed <= rush.call_args_list[0].args[4].keys()
 
 
-def test_a_deputy_sends_no_routes_to_a_ward_that_only_awaits_its_graft(site, firmware):
+def test_a_deputy_sends_no_routes_to_an_adopted_mesh_that_only_awaits_its_graft(site, firmware):
     """Their own gateway would have to undo each of them."""
     far = site.members(0)[:100].tolist()
     takeover(site, 28, *power(site, far, DEATH, 0, "off"))
@@ -122,7 +122,7 @@ def test_a_deputy_sends_no_routes_to_a_ward_that_only_awaits_its_graft(site, fir
 
 
 def test_a_child_that_its_parent_has_given_up_on_speaks_on_time_though_its_branch_is_late(tmp_path):
-    """The parent listens for it only then. In a ward it gets no second chance in the fallback."""
+    """The parent listens for it only then. In an adopted mesh it gets no second chance in the fallback."""
     site = write_site(tmp_path, random_readings(20, 10), [(20, 0), *pairwise(range(20))])
     (parent, child, below), first_heard, take = (1, 2, 3), {}, Relay._take_cargo
 
@@ -187,16 +187,16 @@ def test_a_gateway_wins_back_the_sensors_that_a_deputy_has_taken_in_as_strays(tm
     assert not any(early_outage(tmp_path, back, 40)[back + TAKEOVER_ROUNDS :])
 
 
-def test_a_deputy_owes_no_routes_to_a_ward_that_it_has_handed_back(site, firmware):
+def test_a_deputy_owes_no_routes_to_an_adopted_mesh_that_it_has_handed_back(site, firmware):
     """A schedule that was announced for both meshes starts all the same, and may be changed until then."""
-    turn, ward, routeless = ServedSensors.turn, set(site.members(0).tolist()), []
+    turn, adopted_mesh, routeless = ServedSensors.turn, set(site.members(0).tolist()), []
 
     def changed(charge, number, *more):
         ledger = charge.shifts.ledger
         joint = ledger.coming and ledger.coming.start == number and len(ledger.coming.routes) > SENSORS
-        ledger.owed |= ward if joint else set()
+        ledger.owed |= adopted_mesh if joint else set()
         turned = turn(charge, number, *more)
-        if joint and not ledger.wards:
+        if joint and not ledger.adopted_meshes:
             routeless.append(ledger.owed - ledger.current.routes.keys())
         return turned
 
@@ -205,7 +205,7 @@ def test_a_deputy_owes_no_routes_to_a_ward_that_it_has_handed_back(site, firmwar
     assert routeless == [set()]
 
 
-def test_the_far_end_of_a_long_ward_is_served_though_a_new_plan_comes_during_the_takeover(tmp_path):
+def test_the_far_end_of_a_long_adopted_mesh_is_served_though_a_new_plan_comes_during_the_takeover(tmp_path):
     (draws := Random(606)).getrandbits(832)  # Few draws show it.
     readings = np.reshape([round(draws.gauss(0, 10), 2) for _ in range(70 * 200)], (70, 200))
     readings[21, 190] += 9000
@@ -218,7 +218,9 @@ def test_the_far_end_of_a_long_ward_is_served_though_a_new_plan_comes_during_the
 
 
 @pytest.mark.parametrize("seed", [2, 3])
-def test_the_far_end_of_a_long_ward_is_served_though_it_was_cut_off_during_the_takeover(tmp_path, seed):
+def test_the_far_end_of_a_long_adopted_mesh_is_served_though_it_was_cut_off_during_the_takeover(
+    tmp_path, seed
+):
     site = ladder(tmp_path, noise(200, 100), [(-10, 5, 0), (1000, 5, 0)], 25, loss=0.1, round_seconds=10)
     links = site.links(site.members(1))
     cut = [

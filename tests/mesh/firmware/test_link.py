@@ -8,8 +8,8 @@ import pytest
 
 from oddspan.mesh.mac import frames
 from oddspan.mesh.mac.link import FRAGMENT_BYTES, Link
-from oddspan.mesh.radio import LISTEN, SEND
 from oddspan.mesh.timetable import Timetable
+from oddspan.protocol.radio import LISTEN, SEND
 from oddspan.site.survey import Extent
 
 BODY = random.Random(0).randbytes(12 * FRAGMENT_BYTES)

@@ -80,7 +80,7 @@ def test_sensors_that_are_all_but_cut_off_go_to_the_next_gateway(tmp_path, actio
 def test_a_region_at_a_border_that_gets_its_power_back_goes_home(tmp_path, firmware, seed):
     (site, _), lodged = strip(tmp_path, 125), set()
     events = power(site, range(8, 20), 49, 0, "off") + power(site, range(8, 20), 90, 0, "on")
-    watch = lambda _: lodged.update(firmware[site.sensors + 1].shifts.ledger.lodgers)  # noqa: E731
+    watch = lambda _: lodged.update(firmware[site.sensors + 1].shifts.ledger.foreign_sensors)  # noqa: E731
     assert not unreached(played(site, *events, seed=seed, on_decision=watch).decisions[-1])
     assert not lodged
 

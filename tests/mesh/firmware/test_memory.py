@@ -22,13 +22,13 @@ from oddspan.mesh.collect.reports import FIRST_PLAN, Label, Report
 from oddspan.mesh.mac import frames
 from oddspan.mesh.mac.link import Link, Message, Outgoing
 from oddspan.mesh.memory import HISTORY_BYTES, POOL_BYTES, STATE_BYTES
-from oddspan.mesh.radio import SEND
 from oddspan.mesh.sensor import Sensor
 from oddspan.mesh.timetable import Timetable
+from oddspan.protocol.radio import SEND
+from oddspan.settings.schema import Bridge
 from oddspan.sim.local import play
 from oddspan.site.bridge.write import write_generated, write_tables
 from oddspan.site.load import load_site
-from oddspan.site.settings import Bridge
 
 LIMIT_BYTES = STATE_BYTES - HISTORY_BYTES
 

@@ -57,7 +57,7 @@ def test_sensors_that_only_one_neighbour_still_hears_are_back_within_an_hour(tmp
         assert not out
 
 
-def test_a_sensor_that_was_hailed_in_vain_tries_every_way_and_leaves_a_lifeline_that_fails():
+def test_a_sensor_that_was_invited_in_vain_tries_every_way_and_leaves_a_lifeline_that_fails():
     contacts, planned = [Neighbour(node, 100 + node) for node in range(20)], [Neighbour(30, 60)]
     search = LifelineSearch(pack_contacts(contacts))
 
@@ -66,10 +66,10 @@ def test_a_sensor_that_was_hailed_in_vain_tries_every_way_and_leaves_a_lifeline_
 
     for sender in contacts[:5]:
         assert not tried()
-        search.note_hail(sender)
+        search.note_invite(sender)
     assert tried() == {*contacts, *planned}
     search.note_takers([17], planned)
-    search.note_hail(contacts[8])
+    search.note_invite(contacts[8])
     assert search.ways(planned) == [contacts[17]]
     assert tried() == {*contacts, *planned}
     search.note_takers([30], planned)

@@ -7,7 +7,7 @@ import pytest
 
 from harness.sites import random_site
 from oddspan.mesh.downlink import Heading
-from oddspan.mesh.gateway.broods import Broods
+from oddspan.mesh.gateway.bundles import RouteBundles
 from oddspan.mesh.gateway.shifts import GatewayFlash, Schedule, Shifts
 from oddspan.mesh.planner import schedule
 from oddspan.mesh.planner.estimates import Estimates
@@ -123,21 +123,21 @@ def test_a_shift_ends_early_for_a_dead_aggregator_but_not_for_one_that_is_cut_of
     assert not shifts._is_bereft(100, dict.fromkeys(routes[node].cluster.members, 88))
 
 
-def test_most_routes_travel_in_broods_and_a_third_sending_goes_alone(graph):
-    planned, broods = Schedule((0, 20), 40, draft(graph).routes, {}, 0), Broods(graph)
+def test_most_routes_travel_in_bundles_and_a_third_sending_goes_alone(graph):
+    planned, bundles = Schedule((0, 20), 40, draft(graph).routes, {}, 0), RouteBundles(graph)
     everyone, heading = set(range(SENSORS)), Heading(NO_SCHEDULE, 0)
     for _ in range(2):
-        broods.form(planned, everyone, ())
-        heads = everyone - broods.nested
+        bundles.form(planned, everyone, ())
+        heads = everyone - bundles.nested
         assert len(heads) < SENSORS / 8
-        assert broods.note_sent(heads) == everyone
+        assert bundles.note_sent(heads) == everyone
     pending = [
-        (node, broods.update(node, lambda at: Update(planned.routes[at])).encode(node)) for node in heads
+        (node, bundles.update(node, lambda at: Update(planned.routes[at])).encode(node)) for node in heads
     ]
     for node, body in pending:
         update = Update.decode(body, heading, node)
         assert update.route == planned.routes[node]
         pending += [(each.to.node, each.update) for each in update.parcels(0)]
     assert len(pending) == SENSORS
-    broods.form(planned, everyone, ())
-    assert not broods.nested
+    bundles.form(planned, everyone, ())
+    assert not bundles.nested

@@ -12,7 +12,9 @@ from oddspan.detect.query import HIGHEST
 from oddspan.mesh.collect.trunk import Call, TrunkPass
 from oddspan.mesh.downlink import Heading
 from oddspan.mesh.memory import HISTORY_BYTES
-from oddspan.mesh.recorded import (
+from oddspan.mesh.recorder import FIRST_TOPIC, Recorder, summons_for
+from oddspan.mesh.updates import Update
+from oddspan.protocol.recorded import (
     Archive,
     NoValue,
     RecordedSample,
@@ -20,8 +22,6 @@ from oddspan.mesh.recorded import (
     decode_samples,
     encode_samples,
 )
-from oddspan.mesh.recorder import FIRST_TOPIC, Recorder, summons_for
-from oddspan.mesh.updates import Update
 
 SLOTS, HOUR, WEEK = 3000, 120, 168 * 120
 

@@ -13,8 +13,8 @@ from harness.sites import random_readings, random_site, write_site
 from oddspan.mesh.downlink import LATEST_ROUNDS
 from oddspan.mesh.gateway.dispatch import DownlinkDispatch
 from oddspan.mesh.gateway.dropouts import Dropouts
+from oddspan.mesh.gateway.penalties import Penalties
 from oddspan.mesh.gateway.shifts import GatewayFlash, Schedule, Shifts
-from oddspan.mesh.gateway.tolls import Tolls
 from oddspan.mesh.install import Kit
 from oddspan.mesh.mac.beacons import Beacon
 from oddspan.mesh.planner.graph import Graph
@@ -24,7 +24,7 @@ from oddspan.mesh.planner.wear import Wear
 from oddspan.mesh.routes import Family, Neighbour, Route, Seat, TrunkRole
 from oddspan.mesh.sensor import Sensor
 from oddspan.mesh.timetable import CENSUS_PERIOD, Timetable
-from oddspan.mesh.wire import Finish
+from oddspan.protocol.wire import Finish
 from oddspan.sim.local import play
 from oddspan.sim.medium import Medium
 
@@ -66,7 +66,7 @@ def test_a_lone_sensor_on_an_older_schedule_gets_its_route_though_it_believes_it
     assert missing[35] == {3} and not any(missing[42:])
 
 
-def test_a_sensor_whose_only_working_link_is_to_another_gateway_is_hailed_by_that(tmp_path):
+def test_a_sensor_whose_only_working_link_is_to_another_gateway_is_invited_by_that(tmp_path):
     site = write_site(tmp_path, random_readings(3, 60), [(3, 0), (3, 1), (4, 1), (4, 2)], gateways=2)
     missing = lost(site, *cuts(site, 6, [(1, 3 if 1 in site.members(0) else 4)]))
     assert missing[20] == {1} and not any(missing[50:])
@@ -81,18 +81,18 @@ def test_a_mesh_that_is_cut_but_for_one_link_measures_again_and_finds_it(tmp_pat
 
 def test_a_sensor_that_takes_no_parcels_is_sought_by_the_links_that_carry_readings(tmp_path):
     graph = graph_of(write_site(tmp_path, np.zeros((1, 5)), [(a, b) for a in range(4) for b in (4, 5)]))
-    tolls, routes = Tolls(graph), {3: Route(seat=Seat(4, Family(0, 1, 1), 0, 1))}
+    penalties, routes = Penalties(graph), {3: Route(seat=Seat(4, Family(0, 1, 1), 0, 1))}
 
     def free():
-        return [node for node in range(4) if not tolls.by_edge(routes)[graph.edge(node, 4)]]
+        return [node for node in range(4) if not penalties.by_edge(routes)[graph.edge(node, 4)]]
 
-    tolls.note_lifelines(4, [2])
-    tolls.note_blocked(0, [4])
+    penalties.note_lifelines(4, [2])
+    penalties.note_blocked(0, [4])
     assert free() == [1, 2, 3]
-    tolls.note_blocked(0, [4])
+    penalties.note_blocked(0, [4])
     assert free() == [2, 3]
-    tolls.note_blocked(3, [4, 4])
-    assert [tolls.by_edge(routes)[graph.edge(node, 4)] for node in range(4)] == [32, 20, 0, 32]
+    penalties.note_blocked(3, [4, 4])
+    assert [penalties.by_edge(routes)[graph.edge(node, 4)] for node in range(4)] == [32, 20, 0, 32]
 
 
 def test_an_overdue_letter_goes_a_long_way_round_before_it_has_tried_every_short_one(tmp_path):
@@ -100,16 +100,18 @@ def test_an_overdue_letter_goes_a_long_way_round_before_it_has_tried_every_short
     short, chain = range(1, 11), [0, *range(11, 20)]
     links = [*((node, end) for node in short for end in (0, 19)), *pairwise(chain)]
     graph = graph_of(write_site(tmp_path, np.zeros((1, 19)), links))
-    tolls, routes = Tolls(graph), {0: Route(seat=Seat(11, Family(0, 1, 1), 0, 1))}
+    penalties, routes = Penalties(graph), {0: Route(seat=Seat(11, Family(0, 1, 1), 0, 1))}
     tries, senders = np.ones(len(graph.heads)), []
     for _ in range(LATEST_ROUNDS + 1):
-        tolls.note_behind([0], ())
-        tolls.note_behind([], [0])
+        penalties.note_behind([0], ())
+        penalties.note_behind([], [0])
     while 11 not in senders and len(senders) < len(short):
-        dispatch = DownlinkDispatch(graph, (), tries, tolls.by_edge(routes), Wear(graph), {}, (), {}, 0, None)
+        dispatch = DownlinkDispatch(
+            graph, (), tries, penalties.by_edge(routes), Wear(graph), {}, (), {}, 0, None
+        )
         dispatch.pack({0}, [set()], 1, lambda node: b"update")
         senders.append(dispatch.senders[0])
-        tolls.note_blocked(senders[-1], [0, 0])
+        penalties.note_blocked(senders[-1], [0, 0])
     assert senders[0] in short and senders[-1] == 11
 
 
@@ -174,11 +176,11 @@ def test_a_gateway_plans_with_no_link_on_which_it_has_ceased_to_hear_a_live_chil
     assert [shifts.tries[shifts.graph.edge(3, node)] > 10 for node in range(3)] == [True, False, False]
 
 
-def test_a_sensor_keeps_its_helper_if_it_is_hailed_by_one_whose_value_it_carries(tmp_path, firmware):
+def test_a_sensor_keeps_its_helper_if_it_is_invited_by_one_whose_value_it_carries(tmp_path, firmware):
     site = write_site(tmp_path, random_readings(3, 8), [(3, 0), (3, 1), (0, 1), (1, 2)])
     lost(site, *cuts(site, 4, [(1, 3)]))
-    for hailer in 0, 2:
-        list(firmware[1]._wake(Beacon(Neighbour(hailer, 64), False, True, 0)))
+    for inviter in 0, 2:
+        list(firmware[1]._wake(Beacon(Neighbour(inviter, 64), False, True, 0)))
     assert firmware[1]._helper.node == 0
 
 

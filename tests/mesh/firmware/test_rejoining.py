@@ -37,18 +37,18 @@ def test_a_crew_that_changes_a_twentieth_of_the_batteries_costs_only_those_readi
     assert decisions[-1].status == "complete"
 
 
-def test_a_parent_hails_a_child_from_its_first_silent_round_unless_links_fade():
+def test_a_parent_invites_a_child_from_its_first_silent_round_unless_links_fade():
     calm, fading, rounds = RollCall(), RollCall(), ([], [7], [7], [7], [])
     assert [calm.lanes(silent) for silent in rounds] == [0, 1, 1, 2, 0]
     assert [fading.lanes(silent, fading=True) for silent in rounds] == [0, 0, 0, 2, 0]
 
 
-def test_a_child_on_a_poor_link_costs_its_parent_few_hails():
+def test_a_child_on_a_poor_link_costs_its_parent_few_invites():
     roll = RollCall()
     assert sum(roll.lanes([7] * bool(number % 3)) for number in range(3000)) <= 40
 
 
-def test_a_sensor_whose_only_working_link_leads_into_another_mesh_is_hailed_from_there(tmp_path):
+def test_a_sensor_whose_only_working_link_leads_into_another_mesh_is_invited_from_there(tmp_path):
     links = [(4, 0), (0, 1), (1, 2), (2, 3), (3, 5)]
     site = write_site(tmp_path, random_readings(4, 70), links, gateways=2)
     assert 1 in site.members(0) and 2 in site.members(1)

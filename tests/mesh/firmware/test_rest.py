@@ -11,7 +11,7 @@ SENSORS = 600
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_reboots_and_their_hails_do_not_wake_a_mesh_that_has_no_gateway(tmp_path, firmware, seed):
+def test_reboots_and_their_invites_do_not_wake_a_mesh_that_has_no_gateway(tmp_path, firmware, seed):
     site, rng = site_with_hubs(tmp_path, SENSORS, 75), np.random.default_rng(seed)
     events = power(site, [SENSORS], 30, 9, "off")
     for number, node in enumerate(rng.choice(SENSORS, 40, replace=False).tolist(), 30):

@@ -7,7 +7,7 @@ from harness.known import known_issue, symptom
 from harness.scenes import event, played, unreached, wrong_survey
 from harness.sites import random_site, site_with_hubs
 from harness.soak.simulation import simulate
-from oddspan.telemetry.life import cautious_uc, hopeful_uc, is_too_short
+from oddspan.protocol.life import cautious_uc, hopeful_uc, is_too_short
 
 
 def test_fades_of_three_seconds_cost_no_round_one_sensor_in_a_hundred(tmp_path):

@@ -180,14 +180,14 @@ def test_a_sparse_mesh_that_has_long_been_blind_is_whole_within_150_rounds(tmp_p
     assert "complete" in unpowered_for_80_rounds(tmp_path, 100, 6, seed, 150)
 
 
-def test_a_sensor_that_nobody_could_hail_so_far_is_hailed_in_every_round(tmp_path):
+def test_a_sensor_that_nobody_could_invite_so_far_is_invited_in_every_round(tmp_path):
     site = write_site(tmp_path, np.zeros((1, 3)), [(3, 0), (0, 1), (1, 2)])
     graph = Graph(site.survey(0), Timetable.of(3000, site.extent))
     absences, tries = AbsenceTracker(graph), Estimates(graph).tries()
     for number in range(101):
         absences.close_round(number, {0} if number < 100 else {0, 1}, None)
-        hails = absences.hails(number, tries, np.zeros(graph.size), ())
-    assert [(helper, hail.period) for helper, hail in hails] == [(1, 1)]
+        invites = absences.invites(number, tries, np.zeros(graph.size), ())
+    assert [(helper, invite.period) for helper, invite in invites] == [(1, 1)]
 
 
 def test_fades_of_which_the_planner_is_told_nothing_cost_few_readings(tmp_path):

@@ -12,7 +12,7 @@ from harness.scenes import event, played, power, routes_of, subtree, unreached
 from harness.sites import random_readings, random_site, write_site
 from oddspan.mesh.gateway.shifts import Shifts
 from oddspan.mesh.mac import beacons
-from oddspan.mesh.radio import TAKE_TIME
+from oddspan.protocol.radio import TAKE_TIME
 
 SENSORS = 400
 
@@ -169,7 +169,7 @@ def test_time_comes_from_the_parent(tmp_path):
 def test_a_long_round_that_is_deaf_for_its_first_seconds_keeps_the_clock(tmp_path):
     site = random_site(tmp_path, "star", 40, rounds=6, loss=0, round_seconds=120)
     deaf = event(site, 2, 0, "link_loss", -1, -1, 1.0), event(site, 2, 25, "link_loss", -1, -1, 0)
-    with patch.object(beacons, "hail", lambda *_: iter(())):
+    with patch.object(beacons, "invite", lambda *_: iter(())):
         assert list(map(len, lost(site, *deaf)[2:])) == [site.sensors, 0, 0, 0]
 
 

@@ -10,12 +10,12 @@ from harness.mesh.revisions import grid, twinned
 from harness.scenes import played, power, unreached
 from harness.sites import edit_site, random_site
 from oddspan.mesh.routes import Neighbour
-from oddspan.mesh.wire import Answer
-from oddspan.port.hostlink import Outage
+from oddspan.protocol.hostlink import Outage
+from oddspan.protocol.wire import Answer
+from oddspan.settings.schema import Bridge
 from oddspan.sim.local import play
 from oddspan.site.bridge.write import write_generated
 from oddspan.site.load import load_site
-from oddspan.site.settings import Bridge
 from oddspan.station.deputies import Deputies
 from oddspan.station.turns import Turns
 
@@ -123,7 +123,7 @@ def test_a_standby_leaves_no_sensor_a_way_out_of_its_mesh(tmp_path, firmware):
     assert helpers <= {*own}
 
 
-def test_a_sensor_that_overheard_the_standbys_hail_leaves_it_for_its_own_gateway(tmp_path, firmware):
+def test_a_sensor_that_overheard_the_standbys_invite_leaves_it_for_its_own_gateway(tmp_path, firmware):
     def overhear(decision):
         if decision.round == 30:
             sensor = next(
@@ -252,13 +252,13 @@ def test_a_change_of_shift_that_a_dead_gateway_had_announced_costs_no_reading(tm
 
 
 @pytest.mark.parametrize("seed", [0, 5])
-def test_a_distant_deputy_serves_all_of_its_ward_within_eight_rounds(tmp_path, seed):
+def test_a_distant_deputy_serves_all_of_its_adopted_mesh_within_eight_rounds(tmp_path, seed):
     site = random_site(tmp_path, "strip", 1900, gateways=2, rounds=19, degree=14, seed=seed)
     assert max(missing(site, *power(site, [1901], 8, 8, "off"))[16:]) <= 1900 // 100
 
 
-@known_issue("a ward has one deputy, and another neighbour takes the rest in only as lodgers")
-def test_a_ward_that_is_cut_in_two_is_served_from_both_sides_within_20_rounds(tmp_path):
+@known_issue("an adopted mesh has one deputy, and others take the rest in sensor by sensor")
+def test_an_adopted_mesh_that_is_cut_in_two_is_served_from_both_sides_within_20_rounds(tmp_path):
     deck(tmp_path, 225, 28, (71, 21, 0), (221, 21, 0), (371, 21, 0))
     site, dead = load_site(tmp_path), range(105, 120)
     last = played(site, *away(site, 226, 8), *power(site, dead, 8, 0, "off")).decisions[-1]
@@ -287,5 +287,5 @@ def test_a_deputy_serves_within_20_rounds_though_all_stations_have_lost_the_depo
         assert count <= 400 // 100
 
 
-def test_a_ward_that_has_left_no_deposit_is_served_within_50_rounds(tmp_path):
+def test_an_adopted_mesh_that_has_left_no_deposit_is_served_within_50_rounds(tmp_path):
     assert without_a_deposit(tmp_path, 50, seed=2) <= 400 // 100

@@ -188,12 +188,12 @@ def test_a_rested_neighbour_of_the_gateway_takes_its_turn_on_a_poorer_link(graph
     assert grown(graph, tries, excess)[ring[0]] == graph.root
 
 
-def test_hails_for_the_long_dead_are_asked_for_together(graph):
+def test_invites_for_the_long_dead_are_asked_for_together(graph):
     absences, tries, asked = AbsenceTracker(graph), Estimates(graph).tries(), []
     deaths = {node: node // 3 for node in range(10, 120, 15)}
     for number in range(360):
         absences.close_round(number, absences.own - {node for node in deaths if deaths[node] <= number}, None)
-        asked.append(len(absences.hails(number, tries, np.zeros(graph.size), ())))
+        asked.append(len(absences.invites(number, tries, np.zeros(graph.size), ())))
     assert (np.count_nonzero(asked[120:]), sum(asked[120:])) == (10, 10 * len(deaths))
 
 

@@ -1,4 +1,4 @@
-"""Real hosts on real sockets, in one process, with a station that is only a desk."""
+"""Real hosts on real sockets, in one process, with a station that is only a port server."""
 
 import asyncio
 import random
@@ -13,18 +13,18 @@ from msgspec import structs
 from harness.downloads import Rig
 from harness.sites import random_site
 from oddspan.launch.ports import Ports
-from oddspan.mesh.wire import Finish
 from oddspan.net.config import Cluster, Hosts, Station, host_index, host_name
 from oddspan.net.keys import make_keys
 from oddspan.net.transport import Endpoint, Handler
-from oddspan.port.hostlink import HostToStation, StationToHost
+from oddspan.protocol.hostlink import HostToStation, StationToHost
+from oddspan.protocol.wire import Finish
 from oddspan.sim.border import Crossing
 from oddspan.sim.host.announcing import announced
 from oddspan.sim.host.host import LockstepHost
 from oddspan.sim.host.paced import PacedHost
 from oddspan.sim.local import play
 from oddspan.sim.outputs import MeterTotals, merge
-from oddspan.station.desk import Desk
+from oddspan.station.port_server import PortServer
 
 
 @pytest.fixture
@@ -43,39 +43,39 @@ def with_hosts(cluster, count, **changes):
 
 class BareStation:
     def __init__(self, cluster, site, name="a", term=2):
-        self.desk, self.decisions, self.answers = Desk(cluster, site), [], []
+        self.port_server, self.decisions, self.answers = PortServer(cluster, site), [], []
         self.health = {}
-        """As the desk last had it, since it forgets a host that has left."""
-        self.desk.lead(term, 0)
+        """As the port server last had it, since it forgets a host that has left."""
+        self.port_server.lead(term, 0)
         self.log = Rig()
         if not cluster.lockstep:
             self.log.place(site)
             self.log.stop_host()
-            self.desk.placer = self.log.placers[self.log.stations.leader()]
+            self.port_server.placer = self.log.placers[self.log.stations.leader()]
         handler = Handler(
-            HostToStation, self.receive, down=lambda peer: self.desk.peer_down(host_index(peer))
+            HostToStation, self.receive, down=lambda peer: self.port_server.peer_down(host_index(peer))
         )
         self.endpoint = Endpoint(cluster, name, site.round_slots, {"host": handler})
 
     def receive(self, peer, report):
         self.answers += report.told
-        self.desk.receive(host_index(peer), report, time.monotonic())
+        self.port_server.receive(host_index(peer), report, time.monotonic())
         self.log.exchange()
-        self.health |= self.desk.peers.health
-        replies, decisions = self.desk.drain(time.monotonic())
+        self.health |= self.port_server.peers.health
+        replies, decisions = self.port_server.drain(time.monotonic())
         self.decisions += decisions
         for host, reply in replies:
             self.endpoint.send(host_name(host), reply)
 
 
 @asynccontextmanager
-async def desk_of(*args, **options):
-    desk = BareStation(*args, **options)
+async def port_server_of(*args, **options):
+    port_server = BareStation(*args, **options)
     try:
-        await desk.endpoint.listen()
-        yield desk
+        await port_server.endpoint.listen()
+        yield port_server
     finally:
-        await desk.endpoint.close()
+        await port_server.endpoint.close()
 
 
 def serve(cluster, site, index):
@@ -103,13 +103,13 @@ def test_a_host_is_connected_while_it_gets_ready_and_then_makes_way_for_itself(t
     cluster = with_hosts(cluster, 1, site=str(site.folder))
 
     async def main():
-        async with desk_of(cluster, site) as station:
+        async with port_server_of(cluster, site) as station:
             preparing = asyncio.create_task(announced(cluster, 0, lambda: seen.wait(120)))
             await until(lambda: station.endpoint.is_up(host_name(0)))
             seen.set()
             assert await preparing
             async with serving(cluster, site, 0):
-                await until(lambda: station.desk.peers.running)
+                await until(lambda: station.port_server.peers.running)
             assert not station.endpoint.troubles()
 
     asyncio.run(main())
@@ -121,16 +121,16 @@ def test_four_hosts_in_lockstep_give_the_verdicts_meters_and_trace_of_one_proces
     cluster = structs.replace(cluster, lockstep=True, trace=True)
 
     async def main():
-        async with desk_of(cluster, site) as desk, asyncio.timeout(120):
+        async with port_server_of(cluster, site) as port_server, asyncio.timeout(120):
             await asyncio.gather(*(serve(cluster, site, index) for index in range(4)))
-            return desk
+            return port_server
 
-    desk, alone = asyncio.run(main()), play(site, seed=5, trace=True)
+    port_server, alone = asyncio.run(main()), play(site, seed=5, trace=True)
     whole = merge([MeterTotals.load(cluster.folder(host_name(index))) for index in range(4)])
-    assert desk.decisions == alone.decisions
+    assert port_server.decisions == alone.decisions
     assert (whole.airtime, whole.total_uc.tolist()) == (alone.meters.airtime, alone.meters.total_uc.tolist())
     assert all(whole.trace(round).tolist() == alone.meters.trace(round).tolist() for round in range(7))
-    assert sum(health.sensors for health in desk.health.values()) == 120
+    assert sum(health.sensors for health in port_server.health.values()) == 120
 
 
 def test_a_host_keeps_a_reboot_out_of_the_charge_that_it_reports(tmp_path, cluster):
@@ -141,9 +141,9 @@ def test_a_host_keeps_a_reboot_out_of_the_charge_that_it_reports(tmp_path, clust
     cluster = structs.replace(with_hosts(cluster, 1), lockstep=True)
 
     async def main():
-        async with desk_of(cluster, site) as desk, asyncio.timeout(120):
+        async with port_server_of(cluster, site) as port_server, asyncio.timeout(120):
             await serve(cluster, site, 0)
-            return desk.health[0]
+            return port_server.health[0]
 
     health, meters = asyncio.run(main()), MeterTotals.load(cluster.folder(host_name(0)))
     *others_uc, rebooted_uc = sorted(meters.total_uc / meters.rounds)
@@ -155,11 +155,15 @@ def test_hosts_that_cannot_keep_up_with_the_speed_lose_nothing_and_stop_with_the
     cluster = with_hosts(cluster, 3, speed=10_000)
 
     async def main():
-        async with desk_of(cluster, site) as desk, serving(cluster, site, 0), serving(cluster, site, 1):
+        async with (
+            port_server_of(cluster, site) as port_server,
+            serving(cluster, site, 0),
+            serving(cluster, site, 1),
+        ):
             async with serving(cluster, site, 2):
-                await until(lambda: len(desk.decisions) >= 8)
+                await until(lambda: len(port_server.decisions) >= 8)
                 await asyncio.sleep(1.5)
-            return desk.decisions
+            return port_server.decisions
 
     assert [(each.round, each.status) for each in asyncio.run(main())] == [(r, "complete") for r in range(8)]
 
@@ -170,10 +174,10 @@ def test_a_host_that_dies_costs_its_own_sensors_until_it_is_back(tmp_path, clust
     cluster = with_hosts(cluster, 2, speed=300)
 
     async def main():
-        async with desk_of(cluster, site) as desk, serving(cluster, site, 0):
+        async with port_server_of(cluster, site) as port_server, serving(cluster, site, 0):
 
             def covered(count):
-                return lambda: [each.covered for each in desk.decisions[-3:]] == [count] * 3
+                return lambda: [each.covered for each in port_server.decisions[-3:]] == [count] * 3
 
             async with serving(cluster, site, 1):
                 await until(covered(20))
@@ -182,7 +186,7 @@ def test_a_host_that_dies_costs_its_own_sensors_until_it_is_back(tmp_path, clust
                 (cluster.folder("host-1") / "checkpoint").write_bytes(b"rubbish")
             async with serving(cluster, site, 1):
                 await until(covered(20))
-            return desk.decisions
+            return port_server.decisions
 
     decisions = asyncio.run(main())
     assert [each.round for each in decisions] == list(range(len(decisions)))
@@ -194,13 +198,13 @@ def test_a_restarted_cluster_plays_no_round_again_and_a_host_far_behind_jumps(tm
     cluster = with_hosts(cluster, 1, speed=300)
 
     async def main():
-        async with desk_of(cluster, site) as before, serving(cluster, site, 0):
+        async with port_server_of(cluster, site) as before, serving(cluster, site, 0):
             await until(lambda: len(before.decisions) >= 3)
-        async with desk_of(cluster, site) as after, serving(cluster, site, 0):
+        async with port_server_of(cluster, site) as after, serving(cluster, site, 0):
             await until(lambda: after.answers)
             assert after.answers[0].round > before.answers[-1].round
-            after.desk.era = after.desk.era._replace(saved=2000)
-            after.desk.lead(3, 2000)
+            after.port_server.revision_interval = after.port_server.revision_interval._replace(saved=2000)
+            after.port_server.lead(3, 2000)
             await until(lambda: after.answers[-1].round >= 2000)
             assert len({answer.round for answer in after.answers}) < 900
 
@@ -212,15 +216,15 @@ def test_a_host_that_is_stopped_amid_its_answers_stays_until_the_round_has_its_v
     cluster = with_hosts(cluster, 1, speed=10)
 
     async def main():
-        async with desk_of(cluster, site) as station:
-            host, receive = asyncio.create_task(serve(cluster, site, 0)), station.desk.receive
+        async with port_server_of(cluster, site) as station:
+            host, receive = asyncio.create_task(serve(cluster, site, 0)), station.port_server.receive
 
             def stopping(peer, report, now_s):
                 if report.told and not host.cancelling():
                     host.cancel()
                 return receive(peer, report, now_s)
 
-            station.desk.receive = stopping
+            station.port_server.receive = stopping
             await until(host.done)
             return station.decisions
 
@@ -232,8 +236,8 @@ def test_the_lower_term_takes_the_round_over_when_the_higher_one_goes(tmp_path, 
     cluster = with_hosts(cluster, 1, speed=100)
 
     async def main():
-        async with desk_of(cluster, site, "b", term=1) as lower, serving(cluster, site, 0):
-            async with desk_of(cluster, site, "a", term=5) as higher:
+        async with port_server_of(cluster, site, "b", term=1) as lower, serving(cluster, site, 0):
+            async with port_server_of(cluster, site, "a", term=5) as higher:
                 await until(lambda: len(higher.decisions) >= 3)
             count = len(lower.decisions)
             await until(lambda: len(lower.decisions) >= count + 3)
@@ -256,13 +260,13 @@ def test_garbage_on_a_hosts_port_and_nonsense_from_its_peers_stop_nothing(tmp_pa
     ]
 
     async def main():
-        async with desk_of(cluster, site) as desk, serving(cluster, site, 1):
+        async with port_server_of(cluster, site) as port_server, serving(cluster, site, 1):
             peer = Endpoint(cluster, "host-0", site.round_slots, {"host": Handler(object, lambda *_: None)})
             peer.dial("host-1")
             for message in nonsense:
                 await until(lambda: peer.is_up("host-1"))
                 peer.send("host-1", message)
-                desk.endpoint.send("host-1", StationToHost(9, [(77, 0, Finish(0, 9, b""))]))
+                port_server.endpoint.send("host-1", StationToHost(9, [(77, 0, Finish(0, 9, b""))]))
                 _, writer = await asyncio.open_connection(*cluster.addresses["host-1"])
                 writer.write(rng.randbytes(rng.randrange(1, 5000)))
                 writer.close()
@@ -271,6 +275,6 @@ def test_garbage_on_a_hosts_port_and_nonsense_from_its_peers_stop_nothing(tmp_pa
                 await asyncio.sleep(0.1)
             await peer.close()
             async with serving(cluster, site, 0):
-                await until(lambda: desk.decisions and desk.decisions[-1].covered == 12)
+                await until(lambda: port_server.decisions and port_server.decisions[-1].covered == 12)
 
     asyncio.run(main())

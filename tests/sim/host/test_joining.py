@@ -15,15 +15,15 @@ from msgspec import msgpack, structs
 from harness.downloads import DAY, STEP, Rig, answer, live, write_download
 from harness.log.stations import BrokenPromise
 from oddspan.api.times import unix_ms
+from oddspan.downloads.bookmarks import RecordBookmarks
 from oddspan.errors import UserError
 from oddspan.exports import tables
 from oddspan.log.decision import Decision
 from oddspan.log.values import Value, encode_values
-from oddspan.port.downloads import Stated
+from oddspan.protocol.downloads import Stated
 from oddspan.sim.host.download import FilePlacement
 from oddspan.sim.host.joining import Checksums, Joining
 from oddspan.sim.host.tally import FileRows, FileTallies
-from oddspan.site.bookmarks import RecordBookmarks
 from oddspan.site.history import History
 from oddspan.site.load import load_site, open_files
 from oddspan.station.downloads import Placer, PlacingNotes

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from harness.rigs import ROUND_SLOTS, Script, run, world_of
-from oddspan.mesh.radio import LISTEN, WAIT
+from oddspan.protocol.radio import LISTEN, WAIT
 from oddspan.sim.border import Border, Crossing
 from oddspan.sim.host.checkpoint import Checkpoint, Checkpoints
 from oddspan.sim.host.pace import LEAST_PATIENCE_S, Pace

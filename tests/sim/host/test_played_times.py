@@ -9,8 +9,8 @@ from msgspec import structs
 
 from harness.downloads import DAY, STEP, Rig, answer, go_back_and_forth, write_download
 from harness.log.stations import BrokenPromise
+from oddspan.downloads.bookmarks import RecordBookmarks
 from oddspan.sim.host.tally import FileTallies
-from oddspan.site.bookmarks import RecordBookmarks
 from oddspan.site.history import History
 from oddspan.site.load import load_site
 from oddspan.station.downloads import PlacingNotes

@@ -10,11 +10,11 @@ from oddspan.cli.sites import new
 from oddspan.detect.exact import verdict
 from oddspan.detect.query import ChannelQuery
 from oddspan.errors import UserError
-from oddspan.site import limits
+from oddspan.settings import limits
+from oddspan.settings.schema import Bridge
 from oddspan.site.bridge import write
 from oddspan.site.links import hop_bytes
 from oddspan.site.load import load_site
-from oddspan.site.settings import Bridge
 
 
 def generated(folder, **shape):

@@ -23,7 +23,7 @@ from oddspan.detect.summary import encode_summary, summarize
 from oddspan.mesh.boot import Unrouted
 from oddspan.mesh.config.versions import MeshConfig, MeshConfigs
 from oddspan.mesh.gateway import inbox
-from oddspan.mesh.radio import (
+from oddspan.protocol.radio import (
     BEACON_BYTES,
     BROADCAST,
     FREQUENCIES,
@@ -35,8 +35,8 @@ from oddspan.mesh.radio import (
     Firmware,
     Steps,
 )
-from oddspan.mesh.settings import Settings
-from oddspan.mesh.wire import Answer, Ask, roll_of
+from oddspan.protocol.settings import Settings
+from oddspan.protocol.wire import Answer, Ask, roll_of
 from oddspan.site.links import hop_bytes
 from oddspan.site.survey import Survey
 

@@ -19,8 +19,8 @@ from oddspan.mesh.collect.cells import Child, Parent
 from oddspan.mesh.mac import frames
 from oddspan.mesh.mac.hopping import draw
 from oddspan.mesh.mac.link import Link, Message
-from oddspan.mesh.radio import Steps
 from oddspan.mesh.routes import Backup, Seat, Way
+from oddspan.protocol.radio import Steps
 
 OPEN_SWEEPS: Final = 3
 """Each costs a parent or a helper 22 µC a round for each cell."""

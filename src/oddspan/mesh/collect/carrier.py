@@ -9,8 +9,8 @@ from oddspan.mesh.collect.reports import strayed
 from oddspan.mesh.collect.values import Kinds
 from oddspan.mesh.mac import frames
 from oddspan.mesh.mac.link import Link, Message
-from oddspan.mesh.radio import Steps
 from oddspan.mesh.routes import Route
+from oddspan.protocol.radio import Steps
 
 _PASSED_BITS: Final = 509
 

@@ -23,9 +23,9 @@ from oddspan.mesh.collect.values import Values
 from oddspan.mesh.mac import frames
 from oddspan.mesh.mac.hopping import retry_frequency
 from oddspan.mesh.mac.link import FRAGMENT_BYTES, Link
-from oddspan.mesh.radio import BROADCAST, LISTEN, MAX_PAYLOAD, SEND, Frame, Steps
 from oddspan.mesh.recorder import SUMMONS_BYTES
 from oddspan.mesh.routes import NOTICE_BYTES, Family, ScheduleNotice, Seat
+from oddspan.protocol.radio import BROADCAST, LISTEN, MAX_PAYLOAD, SEND, Frame, Steps
 
 CELL_VALUES: Final = 30
 """So many fit a frame in full, with their names."""

@@ -23,9 +23,9 @@ from oddspan.mesh.collect.cargo import Cargo
 from oddspan.mesh.mac import frames
 from oddspan.mesh.mac.hopping import draw
 from oddspan.mesh.mac.link import Link, Message
-from oddspan.mesh.radio import BROADCAST, Steps
 from oddspan.mesh.routes import Neighbour
 from oddspan.mesh.timetable import MOST_SWEEPS, USUAL_SWEEPS
+from oddspan.protocol.radio import BROADCAST, Steps
 
 _BUSY_CELLS: Final = 5
 """In each sweep. A busy round costs up to 900 µC."""

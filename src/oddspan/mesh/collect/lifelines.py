@@ -1,7 +1,7 @@
 """A sensor that hears many neighbours, and is heard by few, searches for one that takes its cargo.
 
-Hails alone would take hours to show it that one, as the neighbours send them in turn, and ever more rarely.
-So once several have hailed it in vain, it tries its *contacts*, the best neighbours as installed, a few in
+Invites alone would take hours to show it that one, as the neighbours send them in turn, and ever more rarely.
+So once several have invited it in vain, it tries its *contacts*, the best neighbours as installed, a few in
 each round. It stays with one that works, its *lifeline*, until its route or a planned way does again.
 """
 
@@ -13,8 +13,8 @@ from msgspec import msgpack
 from oddspan.mesh.routes import Neighbour
 
 MOST_CONTACTS: Final = 32
-_VAIN_HAILERS: Final = 5
-"""It searches once so many have hailed it since any cargo was last taken."""
+_VAIN_INVITERS: Final = 5
+"""It searches once so many have invited it since any cargo was last taken."""
 _ROUND_WAYS: Final = 3
 """A neighbour listens in so many sweeps."""
 _TRUSTED_ROUNDS: Final = 3
@@ -35,17 +35,17 @@ class LifelineSearch:
 
     def end(self) -> None:
         self._turns: tuple[Neighbour, ...] = ()
-        """The senders of hails, and once it searches all others too. The next to be tried come first."""
+        """The senders of invites, and once it searches all others too. The next to be tried come first."""
         self._lifeline: tuple[Neighbour, ...] = ()
         self._trusted_rounds = 0
 
-    def note_hail(self, sender: Neighbour) -> None:
+    def note_invite(self, sender: Neighbour) -> None:
         if sender not in self._turns and len(self._turns) < 2 * MOST_CONTACTS:
             self._turns = sender, *self._turns
 
     def ways(self, planned: Sequence[Neighbour]) -> list[Neighbour]:
         """For this round, if it searches. The planned ways have their turns too, as they may be back."""
-        if len(self._turns) < _VAIN_HAILERS:
+        if len(self._turns) < _VAIN_INVITERS:
             return []
         if self._trusted_rounds:
             self._trusted_rounds -= 1
@@ -57,7 +57,7 @@ class LifelineSearch:
 
     def note_takers(self, takers: Collection[int], planned: Sequence[Neighbour]) -> None:
         found = tuple(way for way in self._turns if way.node in takers and way not in planned)
-        if found and len(self._turns) >= _VAIN_HAILERS:
+        if found and len(self._turns) >= _VAIN_INVITERS:
             self._lifeline, self._trusted_rounds = found, _TRUSTED_ROUNDS
         else:
             self.end()

@@ -17,9 +17,9 @@ from oddspan.mesh.collect.values import Kinds
 from oddspan.mesh.mac import detours, frames
 from oddspan.mesh.mac.hopping import SLOW_BEAT, beats_of
 from oddspan.mesh.mac.link import Link, Message, Outgoing
-from oddspan.mesh.radio import Steps
 from oddspan.mesh.routes import Branch, Route, TrunkRole
 from oddspan.mesh.timetable import MOST_SWEEPS
+from oddspan.protocol.radio import Steps
 
 _FINAL_PATIENCE_PART: Final = 4
 """A final call is offered to a child for one part in so many of a round. Longer outlasts more fades."""

@@ -11,17 +11,17 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from oddspan.mesh.gateway.borders import FIRST_ROUNDS, among
-from oddspan.mesh.gateway.lodgers import STAY_ROUNDS
+from oddspan.mesh.gateway.foreign_sensors import STAY_ROUNDS
 from oddspan.mesh.mac.hopping import draw
 from oddspan.mesh.planner.graph import Floats, Graph
 from oddspan.mesh.routes import Route
 from oddspan.mesh.timetable import HELPERS_LANE, TRAIN_LANES
-from oddspan.mesh.updates import Hail
+from oddspan.mesh.updates import Invite
 
 
 class _Effort(NamedTuple):
     until_rounds: float
-    """Since a sensor's first hail."""
+    """Since a sensor's first invite."""
     most_sensors: float
     """At a time. Any more wait for the first effort, and after that get the next."""
     helpers: int
@@ -36,7 +36,7 @@ _EFFORTS: Final = (
     _Effort(np.inf, np.inf, 1, 6, 4),
 )
 _RETURN_SENSORS: Final = 3
-"""For each sensor that is back after a hail, so many more may get the first effort."""
+"""For each sensor that is back after an invite, so many more may get the first effort."""
 _LATELY_ROUNDS: Final = 12
 _TRIED_COST: Final = 2
 _TRAIN_COST: Final = 0.1
@@ -71,10 +71,10 @@ class AbsenceTracker:
         self._served: dict[int, tuple[int, int, int]] = {}
         """Those for which trains are being sent: until which round, with which effort, and among how many."""
         self._sought: dict[int, int] = {}
-        """The round of each one's first hail. Deep in a lost region, that is long after it went missing."""
+        """The round of each one's first invite. Deep in a lost region, that is long after it went missing."""
         self._returned, self._trains = 0, np.zeros(graph.size)
         self._tried: dict[int, Counter[int]] = {}
-        """How often each neighbour has hailed a sensor in vain. Its best links may be what has failed."""
+        """How often each neighbour has invited a sensor in vain. Its best links may be what has failed."""
         self._regional: set[int] = set()
         """The missing sensors of which a third of the neighbours are missing too."""
         self._reached: dict[tuple[int, int], int] = {}
@@ -86,7 +86,7 @@ class AbsenceTracker:
         """These are best left to rest."""
 
     @property
-    def hailing(self) -> bool:
+    def inviting(self) -> bool:
         """Whether a sensor may be about to come back."""
         return bool(self._served)
 
@@ -143,7 +143,7 @@ class AbsenceTracker:
         hosted = self._away_for(STAY_ROUNDS, self._elsewhere, number)
         return hosted | self._away_for(FIRST_ROUNDS, self._regional - self.strays, number)
 
-    def knocks(self, number: int) -> dict[int, Hail]:
+    def knocks(self, number: int) -> dict[int, Invite]:
         """By helper: at most one, without trains, for those that another gateway serves."""
         graph, hosted = self._graph, sorted(self._away_for(_AWAKE_ROUNDS, self._elsewhere, number))
         if number % _KNOCK_PERIOD or self._answered:
@@ -152,7 +152,7 @@ class AbsenceTracker:
         if not (rim := [pair for pair in around if pair[0] not in self.since]):
             return {}
         helper, sensor = rim[draw(len(rim), graph.row, number)]
-        return {helper: Hail(0, period=1, rounds=0, spread=False, knock=graph.door(sensor))}
+        return {helper: Invite(0, period=1, rounds=0, spread=False, knock=graph.door(sensor))}
 
     def cut_off(self, number: int, routes: dict[int, Route]) -> set[int]:
         """Those that have lately gone missing with their aggregator. They are most likely still awake."""
@@ -161,7 +161,7 @@ class AbsenceTracker:
         return lately & set[int]().union(*(each.members for each in clusters if each))
 
     def long_lost(self, number: int) -> set[int]:
-        """Each sensor, in the round in which hails have failed it for long. A region takes longer to wake.
+        """Each sensor, in the round in which invites have failed it for long. A region takes longer to wake.
 
         So too for one that another gateway covers, as it may well hold that one's route.
         """
@@ -176,18 +176,18 @@ class AbsenceTracker:
         lately = sum(number - since < _LATELY_ROUNDS for since in lacking)
         return max(lately, len(lacking) // 10) * _REGION_PART > len(self.own)
 
-    def hails(
+    def invites(
         self, number: int, tries: Floats, excess: Floats, busy: Container[int], grafting: bool = False
-    ) -> list[tuple[int, Hail]]:
+    ) -> list[tuple[int, Invite]]:
         """Each with its helper. A train serves all who hear it, and two in one lane serve nobody."""
         reached = self._reached = {place: end for place, end in self._reached.items() if end > number}
         for node in self._missing_around(self._graph.addresses[-1]):
             reached |= {(node, lane): number + 1 for lane in range(HELPERS_LANE, TRAIN_LANES)}
-        hails, spread = list[tuple[int, Hail]](), self.lacks_a_region(number)
+        invites, spread = list[tuple[int, Invite]](), self.lacks_a_region(number)
         served = [sum(held[1] == row for held in self._served.values()) for row in range(len(_EFFORTS))]
         served[0] -= _RETURN_SENSORS * self._returned
         unserved = self.since.keys() - self._served.keys() - self._elsewhere - self.strays
-        if grafting:  # A graft rouses its region itself, and requests for hails would collide with it.
+        if grafting:  # A graft rouses its region itself, and requests for invites would collide with it.
             unserved -= self._regional
         for sensor in sorted(unserved, key=lambda each: (-self.since[each], draw(999, each, number))):
             age = number - self._sought.get(sensor, number)
@@ -201,7 +201,7 @@ class AbsenceTracker:
                 for row, each in enumerate(_EFFORTS)
                 if age < each.until_rounds and served[row] < each.most_sensors
             )
-            helpers = self._helpers(sensor, number, tries, excess, busy, {each for each, _ in hails})
+            helpers = self._helpers(sensor, number, tries, excess, busy, {each for each, _ in invites})
             period = max(effort.period, len(self.since) // _RARE_TRAINS * (row == len(_EFFORTS) - 1))
             if not helpers:
                 continue
@@ -219,7 +219,7 @@ class AbsenceTracker:
                 jams = {each: sum((node, lane) in reached for node in hearers[each]) for each in helpers}
                 helper = min(helpers, key=jams.__getitem__)
                 knock = self._graph.door(sensor) if lane == knocking else None
-                hails.append((helper, Hail(lane, period, effort.trains, regional, knock)))
+                invites.append((helper, Invite(lane, period, effort.trains, regional, knock)))
                 reached |= {(node, lane): until for node in hearers[helper] if period == 1}
                 self._trains[self._graph.positions[helper]] += effort.trains
                 tried[helper] += 1
@@ -229,7 +229,7 @@ class AbsenceTracker:
             self._served[sensor] = until, row, len(self.since)
             served[row] += 1
             self._sought.setdefault(sensor, number)
-        return hails
+        return invites
 
     def _missing_around(self, node: int) -> set[int]:
         return self.since.keys() & self._graph.neighbours(self._graph.positions[node])

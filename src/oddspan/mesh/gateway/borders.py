@@ -1,4 +1,4 @@
-"""Hails for other gateways' sensors. One whose only working links cross the border can get no others."""
+"""Invites for other gateways' sensors. One whose only working links cross the border can get no others."""
 
 from collections.abc import Callable, Container, Mapping, Set
 from functools import cache, cached_property
@@ -10,14 +10,14 @@ from oddspan.mesh.config.layouts import homes_of
 from oddspan.mesh.mac.hopping import draw
 from oddspan.mesh.planner.graph import Graph, Ints
 from oddspan.mesh.timetable import TRAIN_LANES
-from oddspan.mesh.updates import Hail
+from oddspan.mesh.updates import Invite
 from oddspan.site.model import Site
 
 FIRST_ROUNDS: Final = 32
 """For so long a sensor is left to its own gateway."""
 _AWAITED_ROUNDS: Final = 4
 _PAUSE_PART: Final = 8
-"""Between two hails lies one part in so many of its absence, so those for the dead soon cost nothing."""
+"""Between two invites lies one part in so many of its absence, so those for the dead soon cost nothing."""
 _FORGIVEN_ROUNDS: Final = 8
 """A sensor that has been covered in so many running is no longer out. Behind a near cut, few are."""
 
@@ -52,11 +52,12 @@ class Borders:
         """`graph_of` gives another gateway's, by its row."""
         self._site, self._graph, self._graph_of = site, graph, cache(graph_of)
         self.guests: dict[int, int] = {}
-        """Those that it has lately hailed or since heard, and until which round a verdict awaits them."""
+        """Those that it has lately invited or since heard, and until which round a verdict awaits them."""
         self.out: dict[int, SpellAway] = {}
         """Of the meshes that lack a sensor at its border."""
-        self._hailed: dict[int, tuple[int, int]] = {}
-        """Those at the border that have long been out: the round of the next hail, and how many they had."""
+        self._invited: dict[int, tuple[int, int]] = {}
+        """Those at the border that have long been out: the round of the next invite, and how many they had.
+        """
 
     @cached_property
     def _ends(self) -> tuple[Ints, Ints]:
@@ -79,19 +80,19 @@ class Borders:
             rim = among(far, unreached) | self.out.keys() & far.tolist()
             self.out = spells(self.out, lost_beside(self._site, rim, unreached), number)
             sought = (node for node in rim & self.out.keys() if self.out[node].lost > FIRST_ROUNDS)
-            self._hailed = {node: self._hailed.get(node, (number, 0)) for node in sorted(sought)}
+            self._invited = {node: self._invited.get(node, (number, 0)) for node in sorted(sought)}
 
-    def hails(self, number: int, absent: Container[int]) -> dict[int, Hail]:
+    def invites(self, number: int, absent: Container[int]) -> dict[int, Invite]:
         """By helper. At most one, as a whole mesh that is missing is its deputy's affair."""
-        due = [node for node, (turn, _) in self._hailed.items() if turn <= number]
+        due = [node for node, (turn, _) in self._invited.items() if turn <= number]
         if not due:
             return {}
-        sensor, (near, far) = min(due, key=lambda node: self._hailed[node][0]), self._ends
-        count, home = self._hailed[sensor][1], self._graph_of(int(self._site.home_of([sensor])[0]))
-        self._hailed[sensor] = number + self.out[sensor].lost // _PAUSE_PART, count + 1
+        sensor, (near, far) = min(due, key=lambda node: self._invited[node][0]), self._ends
+        count, home = self._invited[sensor][1], self._graph_of(int(self._site.home_of([sensor])[0]))
+        self._invited[sensor] = number + self.out[sensor].lost // _PAUSE_PART, count + 1
         helpers = [node for node in near[far == sensor].tolist() if node not in absent]
         self.guests[sensor] = number + _AWAITED_ROUNDS
-        hail = Hail(
+        invite = Invite(
             draw(TRAIN_LANES, sensor, number), period=1, rounds=2, spread=False, knock=home.door(sensor)
         )
-        return {helpers[count % len(helpers)]: hail} if helpers else {}
+        return {helpers[count % len(helpers)]: invite} if helpers else {}

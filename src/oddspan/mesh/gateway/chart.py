@@ -11,8 +11,8 @@ from oddspan.mesh.gateway.logbook import LastHeard, Parents, SeatLoss
 from oddspan.mesh.gateway.shifts import records_in
 from oddspan.mesh.planner.estimates import COUNTS
 from oddspan.mesh.planner.graph import Floats, Ints
-from oddspan.mesh.radio import FREQUENCIES
-from oddspan.mesh.wire import Deposit
+from oddspan.protocol.radio import FREQUENCIES
+from oddspan.protocol.wire import Deposit
 
 
 class Measured(NamedTuple):
@@ -44,7 +44,7 @@ class Chart(NamedTuple):
     """Rising, as in `Graph.keys`: those whose probes were counted."""
     lost: Floats
     seats: dict[tuple[int, int], SeatLoss]
-    lodgers: list[int]
+    foreign_sensors: list[int]
 
     def parents_in(self, sensor: int, number: int) -> Parents | None:
         """For the round in which a missing sensor was last heard. None if that is not on record."""
@@ -96,5 +96,5 @@ def chart_of(deposit: Deposit) -> Chart:
         edges=edges[known],
         lost=np.array(GRADES).take(grades[known], mode="clip") / FREQUENCIES,
         seats=ledger.logbook.seats,
-        lodgers=sorted(ledger.lodgers & routes.keys()),
+        foreign_sensors=sorted(ledger.foreign_sensors & routes.keys()),
     )

@@ -24,9 +24,9 @@ from oddspan.mesh.notes import ClusterRoster
 from oddspan.mesh.planner import escorts
 from oddspan.mesh.planner.spines import SPINE_BYTES
 from oddspan.mesh.planner.trunk import Traffic, usual_bytes
-from oddspan.mesh.radio import Steps
 from oddspan.mesh.routes import Route, ScheduleNotice, TrunkRole
 from oddspan.mesh.timetable import USUAL_SWEEPS
+from oddspan.protocol.radio import Steps
 
 _FINAL_PATIENCE_PART: Final = 5
 """A final call is offered to a neighbour for one part in so many of a round."""

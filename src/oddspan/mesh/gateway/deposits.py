@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from oddspan.errors import DecodeError
 from oddspan.mesh.gateway.shifts import GatewayFlash, Schedule, Shifts
 from oddspan.mesh.routes import UNDECIDED, Fallback
-from oddspan.mesh.wire import Custody, Deposit
+from oddspan.protocol.wire import Custody, Deposit
 
 T = TypeVar("T")
 _AT_ONCE: Final = 32
@@ -28,7 +28,7 @@ class DepositedRoutes(NamedTuple):
     ledger: GatewayFlash
     absent: dict[int, int]
     unheard: list[int]
-    """The wards that have never answered it."""
+    """The adopted meshes that have never answered it."""
 
 
 class DepositedLinks(NamedTuple):
@@ -91,7 +91,7 @@ class Depositor:
         self._row, self._round, self._base = row, -1, -1
         self._unsent: Deposit | None = None
         self._served: object = (), 0
-        """Its wards and `since` in its last whole deposit. A change of those waits for no turn."""
+        """Its adopted meshes and `since` in its last whole deposit. A change of those waits for no turn."""
         self.forget()
 
     def forget(self) -> None:
@@ -106,7 +106,7 @@ class Depositor:
     ) -> None:
         """Call this at a round's end, so that no verdict waits for it."""
         ledger, latest, book = shifts.ledger, shifts.latest, shifts.ledger.logbook
-        served, whole = (ledger.wards, ledger.since), self._unsent.links if self._unsent else b""
+        served, whole = (ledger.adopted_meshes, ledger.since), self._unsent.links if self._unsent else b""
         has_turn = not (number + self._row) % min(-(-gateways // _AT_ONCE), _MOST_TURNS)
         links = latest.name, served, book.census
         if links != self._links and (has_turn or served != self._served):
@@ -114,7 +114,7 @@ class Depositor:
         news = {*ledger.unmended}, {*absent}, unheard, book.news
         routes = self._links, ledger.current.name, latest.start, news
         if self._bases and routes != self._routes:
-            changes, meshes = self._changes(ledger, absent, unheard), [self._row, *ledger.wards]
+            changes, meshes = self._changes(ledger, absent, unheard), [self._row, *ledger.adopted_meshes]
             self._unsent = Deposit(self._row, meshes, ledger.since, number, changes, whole, self._base)
             self._round, self._routes = number, routes
 

@@ -23,11 +23,11 @@ _TURNS: Final = 2
 _NAME_BYTES: Final = 3
 """For each sensor on a parcel's ways."""
 _WORST_HOPS: Final = 60
-"""For a link that is believed dead. It may be back, so the tolls on other ways can outweigh it."""
+"""For a link that is believed dead. It may be back, so the penalties on other ways can outweigh it."""
 _ROUND_HOPS: Final = 4
 """A hop to a sensor that listens too early loses a round, which counts as so many hops."""
 _WORN_HOPS: Final = 2
-"""The toll for each e-fold of a sensor's price. The dearest then carry no long parcel beside the first."""
+"""The penalty for each e-fold of a sensor's price. The dearest then carry no long parcel beside the first."""
 _STEEP_FOLDS: Final = 6
 """After so many, each costs one hop."""
 _SPARED_EXCESS: Final = -2.0
@@ -59,13 +59,13 @@ class DownlinkDispatch:
         tries: Floats,
         blocked: Floats,
         wear: Wear,
-        tolls: dict[int, float],
+        penalties: dict[int, float],
         busy: Collection[int],
         senders: Mapping[int, int],
         number: int,
         engaged: Collection[int] | None,
     ) -> None:
-        """`blocked` and `tolls` are in hops: by edge, and for sensors that may not be there.
+        """`blocked` and `penalties` are in hops: by edge, and for sensors that may not be there.
 
         `busy` have lately had long parcels, so they listen more often. `senders` says from whom a sensor may
         be about to get one. `ranked` are sought at the time of their ranks, and others by their depths.
@@ -85,11 +85,11 @@ class DownlinkDispatch:
             early = 1.0 * ~stages(graph, np.array(self._ranks), tries, engaged)[1]
         noise = _NOISE * np.random.default_rng(number // _STEADY_ROUNDS).random(graph.size)
         worn = np.logaddexp(0, np.maximum(wear.excess(), wear.ahead) - _SPARED_EXCESS)
-        toll = _WORN_HOPS * worn.clip(0, _STEEP_FOLDS) + noise
+        penalty = _WORN_HOPS * worn.clip(0, _STEEP_FOLDS) + noise
         # A gateway's few neighbours may all lie beyond that. Until the first rehearsal it is only a guess.
-        toll += (worn - _STEEP_FOLDS).clip(0, 2 * _STEEP_FOLDS) * np.isfinite(wear.ahead)
-        toll[[graph.positions[node] for node in tolls]] += list(tolls.values())
-        self._costs = np.minimum(tries**3, _WORST_HOPS * tries / (tries + 2)) + toll[graph.tails]
+        penalty += (worn - _STEEP_FOLDS).clip(0, 2 * _STEEP_FOLDS) * np.isfinite(wear.ahead)
+        penalty[[graph.positions[node] for node in penalties]] += list(penalties.values())
+        self._costs = np.minimum(tries**3, _WORST_HOPS * tries / (tries + 2)) + penalty[graph.tails]
         self._costs[np.isin(graph.nodes, list(busy))[graph.heads]] *= _BUSY_COST
         awaited = np.full(graph.size, -1)
         awaited[[graph.positions[node] for node in senders]] = list(senders.values())

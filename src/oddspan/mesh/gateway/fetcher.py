@@ -12,9 +12,9 @@ from typing import Final
 from oddspan.errors import DecodeError
 from oddspan.mesh.collect.cargo import Notes
 from oddspan.mesh.config.versions import MeshConfig
-from oddspan.mesh.recorded import RecordedSample, RecordedSpan, decode_samples, encode_samples
 from oddspan.mesh.recorder import FIRST_TOPIC, summons_for
-from oddspan.mesh.wire import Fetched, Finish
+from oddspan.protocol.recorded import RecordedSample, RecordedSpan, decode_samples, encode_samples
+from oddspan.protocol.wire import Fetched, Finish
 
 _ROUND_REPLIES: Final = 800
 """To a summons. They take 2.5 KB, which is a third of a relay's pool."""

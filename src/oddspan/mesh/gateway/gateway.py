@@ -10,7 +10,6 @@ import msgspec
 from msgspec.structs import replace
 
 from oddspan.errors import DecodeError
-from oddspan.mesh.battery import read_reports
 from oddspan.mesh.census import Census
 from oddspan.mesh.collect.cargo import Topic
 from oddspan.mesh.collect.fallback import Shortfall, tell_lack
@@ -34,11 +33,12 @@ from oddspan.mesh.mac import ticks
 from oddspan.mesh.mac.link import Link
 from oddspan.mesh.meter import decode_mean_uc
 from oddspan.mesh.notes import SeatTrouble, decode_neighbours
-from oddspan.mesh.radio import MAX_PAYLOAD, TELL, WAIT, Steps
 from oddspan.mesh.routes import ScheduleId
 from oddspan.mesh.surveys import Surveys
 from oddspan.mesh.timetable import CENSUS_ROUNDS, MOST_SWEEPS, last_census
-from oddspan.mesh.wire import FEW_GATEWAYS, Answer, Ask, Finish, roll_of
+from oddspan.protocol.battery import read_reports
+from oddspan.protocol.radio import MAX_PAYLOAD, TELL, WAIT, Steps
+from oddspan.protocol.wire import FEW_GATEWAYS, Answer, Ask, Finish, roll_of
 
 _WAITING_PART: Final = 30
 """The trunk listens for one part in so many of a round while the stations think. Then it is told to sleep."""
@@ -147,7 +147,7 @@ class Gateway:
         self._post.open(self.link.round)
 
     def _look_after(self, missing: dict[int, int]) -> None:
-        """From now on it awaits, hails and writes to the sensors in its charge."""
+        """From now on it awaits, invites and writes to the sensors in its charge."""
         graph = self.shifts.graph
         self.collector.sensors, self.absences = graph.size, AbsenceTracker(graph, self.link.round)
         self.absences.since = {node: missing[node] for node in sorted(missing.keys() & self.absences.own)}
@@ -212,8 +212,8 @@ class Gateway:
         lack = (
             Shortfall.NOBODY if not (left := lacking()) else Shortfall.FEW if left <= few else Shortfall.MANY
         )
-        # The dead are hailed for ever, and few that come back need the fallback.
-        lack = max(lack, Shortfall.FEW if self.absences.hailing and link.round % 2 else Shortfall.NOBODY)
+        # The dead are invited for ever, and few that come back need the fallback.
+        lack = max(lack, Shortfall.FEW if self.absences.inviting and link.round % 2 else Shortfall.NOBODY)
         yield from tell_lack(link, lack)
         if collector.eager and collector.feeders.all:
             early = early or (yield from answer_early())
@@ -226,7 +226,9 @@ class Gateway:
                 last = link.timetable.backups.stop + span * 4 // 3
                 last = max(link.timetable.fallback_end(MOST_SWEEPS), min(last, link.timetable.last_call))
                 yield from collector.listen(last, lambda: not lacking())
-            if self.shifts.ledger.wards:  # A branch that is always late would else never be expected again.
+            if (
+                self.shifts.ledger.adopted_meshes
+            ):  # A branch that is always late would else never be expected again.
                 due = min(link.timetable.backups.stop + span * 3 // 2, link.timetable.last_call)
                 yield from collector.listen(due, lambda: not (collector.unfinished and is_short()))
             if is_under_way():
@@ -495,7 +497,7 @@ class Gateway:
         for report, sensors in counted:
             shifts.note_report(report.label.schedule, collector.aggregators.of([report]), sensors)
         self._read_notes()
-        shifts.tolls.note_behind(self._post.behind, self.absences.since)
+        shifts.penalties.note_behind(self._post.behind, self.absences.since)
         shifts.cuts.close_round(self.absences.lacking)
         self._earshot.close_round(collector.has_heard, self.absences.since)
         self._post.fetcher.take(link.round, collector.cargo.notes, self._post.config)
@@ -517,7 +519,7 @@ class Gateway:
         ):
             self._look_after(gone)
             return self.absences.close_round(link.round, heard, unreached)
-        if unreached is not None and self._review_lodgers(heard | collector.withheld, unreached):
+        if unreached is not None and self._review_foreign_sensors(heard | collector.withheld, unreached):
             self._look_after(missing)
             return self.absences.close_round(link.round, heard, unreached)
         if self._charge.may_plan(link.round):
@@ -531,10 +533,10 @@ class Gateway:
             shifts.note_census(link.node, self._census.report())
             self._census = None
 
-    def _review_lodgers(self, heard: Set[int], unreached: list[tuple[int, int]]) -> bool:
+    def _review_foreign_sensors(self, heard: Set[int], unreached: list[tuple[int, int]]) -> bool:
         number, owed = self.link.round, self._post.behind.keys() | self._post.fetcher.wanted
-        newcomers = self._charge.lodgers.newcomers(number, heard - self.absences.own, unreached, owed)
-        return self._charge.review_lodgers(number, newcomers, self.absences, self.collector.traffic)
+        newcomers = self._charge.foreign_sensors.newcomers(number, heard - self.absences.own, unreached, owed)
+        return self._charge.review_foreign_sensors(number, newcomers, self.absences, self.collector.traffic)
 
     def _read_mends_receipts(self) -> None:
         notes = self.collector.cargo.notes.items()
@@ -568,6 +570,6 @@ class Gateway:
                 elif topic == Topic.ANSWERED:
                     self._upkeep.note_answers(node, decode_neighbours(body, node))
                 elif topic == Topic.LIFELINES:
-                    shifts.tolls.note_lifelines(node, decode_neighbours(body, node))
+                    shifts.penalties.note_lifelines(node, decode_neighbours(body, node))
         if any(topic == Topic.CENSUS for topic, _ in notes):
             shifts.tries = shifts.estimates.tries()

@@ -16,7 +16,7 @@ from oddspan.mesh.gateway.shifts import GatewayFlash, Schedule, Shifts
 from oddspan.mesh.planner.graft import gather_orphans, graft
 from oddspan.mesh.planner.trunk import Traffic
 from oddspan.mesh.routes import NO_SCHEDULE, UNDECIDED, Route
-from oddspan.mesh.wire import Deposit
+from oddspan.protocol.wire import Deposit
 
 
 def is_ahead(deposit: Deposit, coming: Schedule) -> bool:

@@ -4,8 +4,8 @@ from collections.abc import Callable
 
 from oddspan.detect.query import Query
 from oddspan.errors import DecodeError
-from oddspan.mesh.radio import TELL, WAIT, Steps
-from oddspan.mesh.wire import Answer, Ask, Finish
+from oddspan.protocol.radio import TELL, WAIT, Steps
+from oddspan.protocol.wire import Answer, Ask, Finish
 
 
 def serve(base: int, first: Answer, until: int, answer: Callable[[Ask, int], Answer]) -> Steps[Finish | None]:

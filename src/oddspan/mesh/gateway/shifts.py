@@ -19,7 +19,7 @@ from oddspan.mesh.config.versions import MeshConfig
 from oddspan.mesh.gateway.cuts import Cuts
 from oddspan.mesh.gateway.dropouts import Dropouts
 from oddspan.mesh.gateway.logbook import Logbook
-from oddspan.mesh.gateway.tolls import BLOCKED_HOPS, Tolls
+from oddspan.mesh.gateway.penalties import BLOCKED_HOPS, Penalties
 from oddspan.mesh.notes import SeatTrouble, receipt_for
 from oddspan.mesh.planner import fallback, schedule
 from oddspan.mesh.planner.estimates import Estimates
@@ -161,7 +161,7 @@ class GatewayFlash(Struct, array_like=True):
     """The sensors that have sent no receipt for that order, and so may send no probes."""
     recast: dict[int, int] = {}
     """The sensors whose mends of these rounds change only their roles."""
-    wards: tuple[int, ...] = ()
+    adopted_meshes: tuple[int, ...] = ()
     since: int = 0
     """As in a Deposit."""
     adopted: list[Schedule] = []
@@ -169,7 +169,7 @@ class GatewayFlash(Struct, array_like=True):
     spent: bytes = b""
     """From each battery, by address."""
     logbook: Logbook = field(default_factory=Logbook)
-    lodgers: set[int] = set()
+    foreign_sensors: set[int] = set()
 
 
 def _record(shape: tuple[int, ...]) -> np.dtype[np.void]:
@@ -233,7 +233,7 @@ class Shifts:
         self._wary = False
         """Its latest schedule guards against fades or deaths. That is dear, so it ends with them."""
         self._strained_rounds, self._lapses = 0, np.zeros(graph.size)
-        self._dropouts, self.tolls = Dropouts(graph), Tolls(graph)
+        self._dropouts, self.penalties = Dropouts(graph), Penalties(graph)
         self.cuts = Cuts(graph)
         self.wayless: set[int] = set()
         """The sensors whose ways in the fallback were all poor when it last planned."""
@@ -532,7 +532,7 @@ class Shifts:
         graph, ledger = self.graph, self.ledger
         if not ledger.coming or ledger.coming.start != UNDECIDED or self._strained_rounds < _STRAINED_ROUNDS:
             return False
-        edges, routes = self.tolls.by_edge(ledger.current.routes) > BLOCKED_HOPS, ledger.coming.routes
+        edges, routes = self.penalties.by_edge(ledger.current.routes) > BLOCKED_HOPS, ledger.coming.routes
         links = zip(*(graph.nodes[ends[edges]].tolist() for ends in (graph.tails, graph.heads)), strict=True)
         unreached = ledger.owed - missing.keys() if number >= ledger.coming.name[1] + _TAIL_ROUNDS else ()
         orphans = [node for parent, node in links if routes[node].parent == parent and node in unreached]
@@ -557,12 +557,12 @@ class Shifts:
     def _close_census(self, probed: NDArray[np.bool_]) -> None:
         """It outdates all complaints. But the others may have sent no probes, so for them those count."""
         graph, counts = self.graph, self.estimates.counts
-        unsuspected = self.tolls.by_edge(self.ledger.current.routes)[graph.reverse] < 1
+        unsuspected = self.penalties.by_edge(self.ledger.current.routes)[graph.reverse] < 1
         counts[:2, ~probed[graph.tails] & unsuspected] = 0
         counts[2:4, (measured := probed[graph.tails] & probed[graph.heads])] = 0
         silent = measured & (counts[-1] == census.DEAD + 1)
         counts[1, silent] = counts[0, silent]  # What earlier censuses heard there is past.
-        self.tolls.note_census(measured)
+        self.penalties.note_census(measured)
 
     def _is_due(self, number: int) -> bool:
         if number < self.not_before:

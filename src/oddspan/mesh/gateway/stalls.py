@@ -1,8 +1,8 @@
 """Where a deputy's graft has come to a halt.
 
-A ward has no fallback to its deputy. So behind one dead sensor or link, a whole branch stays unheard, and
-nothing from there can tell why. The deputy then gives up all of that branch's *approach*: the hops from the
-last aggregator that it hears to the first that it does not.
+An adopted mesh has no fallback to its deputy. So behind one dead sensor or link, a whole branch stays
+unheard, and nothing from there can tell why. The deputy then gives up all of that branch's *approach*: the
+hops from the last aggregator that it hears to the first that it does not.
 """
 
 from collections import Counter
@@ -44,7 +44,8 @@ class GraftWatch:
     def find(self, routes: Mapping[int, Route], heard: Container[int], awake: bool) -> list[tuple[int, int]]:
         """Call this once in each round. Returns the hops to give up, each as a child and its parent.
 
-        A report names the hop at once, unless the ward may be at rest: a hail can fail on a sound link.
+        A report names the hop at once, unless the adopted mesh may be at rest: an invite can fail on a
+        sound link.
         """
         self._rounds = {way: self._rounds.get(way, 0) + 1 for way in _approaches(routes, heard)}
         blocked, self.blocked = self.blocked, set()

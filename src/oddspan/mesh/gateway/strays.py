@@ -2,7 +2,7 @@
 
 All their ways lead to where it was. Woken, they would only hand values and the time round among themselves,
 and drift off together. So they are left to rest, and are taken in down the new schedule's tree: each is
-hailed by the neighbour that brings its route, and uses that route at once.
+invited by the neighbour that brings its route, and uses that route at once.
 """
 
 from collections.abc import Set

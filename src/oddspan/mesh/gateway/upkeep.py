@@ -13,19 +13,19 @@ from oddspan.mesh.collect.reports import Question
 from oddspan.mesh.downlink import BUSY_ROUNDS, LATEST_ROUNDS, Forwarder, Heading, announce, is_cramped
 from oddspan.mesh.gateway import inward, strays
 from oddspan.mesh.gateway.absences import AbsenceTracker
-from oddspan.mesh.gateway.broods import Broods
+from oddspan.mesh.gateway.bundles import RouteBundles
 from oddspan.mesh.gateway.config_delivery import ConfigDelivery
 from oddspan.mesh.gateway.dispatch import DownlinkDispatch
-from oddspan.mesh.gateway.lodgers import STAY_ROUNDS
+from oddspan.mesh.gateway.foreign_sensors import STAY_ROUNDS
+from oddspan.mesh.gateway.penalties import BLOCKED_HOPS
 from oddspan.mesh.gateway.served import ServedSensors
 from oddspan.mesh.gateway.shifts import AWAY_ROUNDS, UPDATES_A_ROUND
-from oddspan.mesh.gateway.tolls import BLOCKED_HOPS
 from oddspan.mesh.mac import beacons
 from oddspan.mesh.mac.link import Link
-from oddspan.mesh.radio import Steps
 from oddspan.mesh.routes import UNDECIDED, Neighbour, Route, SensorCluster
 from oddspan.mesh.timetable import HELPERS_LANE, TRAIN_LANES
-from oddspan.mesh.updates import BROOD_LEVELS, Hail, Update
+from oddspan.mesh.updates import BUNDLE_LEVELS, Invite, Update
+from oddspan.protocol.radio import Steps
 
 _MOST_PARCELS: Final = 6
 """Long ones in a round. The gateway has time for no more."""
@@ -33,16 +33,16 @@ _FEW_LETTERS: Final = 60
 """So many go beside a round's routes."""
 _LETTERS_FIRST_ROUNDS: Final = 24
 """In a cramped downlink none do. A schedule that has no start yet waits for more, but only for so long."""
-_MOST_TOLL: Final = 100
+_MOST_PENALTY: Final = 100
 """In hops, for a sensor that may not be there."""
-_STRAY_TOLL: Final = 10
+_STRAY_PENALTY: Final = 10
 """For a stray whose route is on its way."""
 _RUSH_ROUNDS: Final = 8
 """Rushed parcels keep their ways for so long. On new ways they would collide with those still held."""
 _RUSH_PERIOD: Final = 4
 _FRESH_ROUNDS: Final = 64
 _STALE_PERIOD: Final = 8
-"""A neighbour that has been missing for longer is hailed once in so many rounds."""
+"""A neighbour that has been missing for longer is invited once in so many rounds."""
 _ROUTE_PERIOD: Final = 64
 """A sensor that is away is sent what it is owed in a few rounds of so many."""
 _RECEIPT_ROUNDS: Final = 6
@@ -60,12 +60,12 @@ class Upkeep:
     def __init__(self, link: Link, charge: ServedSensors, absences: AbsenceTracker) -> None:
         self._link, self._charge, self._shifts, self._absences = link, charge, charge.shifts, absences
         self._forwarder = Forwarder(link, 0, lambda update, heading: [])
-        self._broods = Broods(charge.shifts.graph)
+        self._bundles = RouteBundles(charge.shifts.graph)
         self._rush = 0, charge.shifts.tries
         """Until which round rushed parcels find their ways by these tries."""
         self._up_to_date = link.round
         """The last round in which all letters could go beside the routes."""
-        self._hailing = 0
+        self._inviting = 0
         """Until this round it is a sensor's helper itself."""
         self._knock: Neighbour | None = None
         self._busy: dict[int, int] = {}
@@ -83,7 +83,7 @@ class Upkeep:
     def note_answers(self, helper: int, sensors: list[int]) -> None:
         self._shifts.note_answers(helper, sensors, self._link.round)
         self._absences.note_answers(sensors, self._link.round)
-        self._charge.lodgers.note_answers(sensors, self._charge.borders.out)
+        self._charge.foreign_sensors.note_answers(sensors, self._charge.borders.out)
 
     def open_downlink(self, plan: Question | None, post: ConfigDelivery) -> None:
         """Make up this round's parcels, unless that has been done."""
@@ -121,10 +121,10 @@ class Upkeep:
             yield from announce(link, 0, notice)
         # Its own trains cost no battery, so its missing neighbours get them in every round.
         due = missing and (link.round - max(missing) < _FRESH_ROUNDS or not link.round % _STALE_PERIOD)
-        helps = link.round < self._hailing
+        helps = link.round < self._inviting
         if writes and (due or helps):
             for lane in range(0 if region or helps else HELPERS_LANE, TRAIN_LANES):
-                yield from beacons.hail(link, lane, 0, region)
+                yield from beacons.invite(link, lane, 0, region)
 
     def _due(self, topic: Topic, owed: Set[int]) -> set[int]:
         """Those of them to which nothing is on its way that a note of this topic would answer."""
@@ -146,7 +146,7 @@ class Upkeep:
             }
         self._busy = {node: left for node, left in self._busy.items() if left + BUSY_ROUNDS > number}
         self._senders.appendleft({})
-        self._shifts.tolls.age()
+        self._shifts.penalties.age()
 
     def _urgent(self) -> set[int]:
         """The sensors that are owed something on which others depend, now or within a few rounds."""
@@ -171,7 +171,9 @@ class Upkeep:
         return fresh and self._absences.lacks_a_region(number)
 
     def _rushes_again(self, leaving: Set[int]) -> bool:
-        """For a ward's mends that are left after a graft. A long trunk can be at work in a parcel's cell."""
+        """For an adopted mesh's mends that are left after a graft. A long trunk can be at work in a
+        parcel's cell.
+        """
         since, number = self._absences.since, self._link.round
         if number % _RUSH_PERIOD != _RUSH_PERIOD // 2:  # Knocks and strays have the other rounds.
             return False
@@ -220,7 +222,7 @@ class Upkeep:
         # All routes in a parcel have one start, so strays and the rest take turns.
         routes, start = self._due(Topic.RECEIPT, ledger.owed) - absences.strays, shifts.latest.start
         start = UNDECIDED if shifts.undeposited else start
-        leaving = self._charge.leaving | (ledger.lodgers & absences.elsewhere.keys())
+        leaving = self._charge.leaving | (ledger.foreign_sensors & absences.elsewhere.keys())
         unanswering = absences.unanswering(link.round) & self._charge.own
         unanswering = unanswering if unanswering and self._charge.borders.exist else set()
         leaving |= unanswering
@@ -234,23 +236,25 @@ class Upkeep:
         due = strays.due(shifts) - self._sent[Topic.RECEIPT].keys() - self._charge.leaving
         if due and (link.round % 2 or not routes):
             routes, start = due, link.round
-        hails, waiting = dict[int, Hail](), self._charge.waiting(link.round)
+        invites, waiting = dict[int, Invite](), self._charge.waiting(link.round)
         trunk = frozenset(node for node, route in ledger.current.routes.items() if route.role)
         if not waiting and self._rushes_again(leaving):
             mends = (ledger.unmended & trunk) - leaving
             waiting = trunk - {node for node in mends if not ledger.current.routes[node].cluster}
-        # Parcels for hails cut those for routes off. Where the survey is wrong, only routes end the need.
+        # Parcels for invites cut those for routes off. Where the survey is wrong, only routes end the need.
         hurried = ledger.current.name[1] < 0 and len(routes - absences.since.keys()) > UPDATES_A_ROUND
         if rushing := bool(waiting and mends):  # They go alone, but for the routes that they mend.
             routes = {n for n in routes & mends if ledger.current.routes[n].schedule == shifts.latest.name}
         if absences.since and not (hurried or rushing):
             aggregators = {node for node, route in ledger.current.routes.items() if route.cluster}
-            excess, rousing = shifts.wear.excess(), bool(waiting and ledger.wards)
-            hails = dict(absences.hails(link.round, shifts.tries, excess, aggregators, rousing))
-        hails = absences.knocks(link.round) | self._charge.borders.hails(link.round, absences.since) | hails
-        if hail := hails.pop(link.node, None):
-            self._hailing = link.round + hail.rounds if hail.rounds else self._hailing
-            self._knock = hail.knock
+            excess, rousing = shifts.wear.excess(), bool(waiting and ledger.adopted_meshes)
+            invites = dict(absences.invites(link.round, shifts.tries, excess, aggregators, rousing))
+        invites = (
+            absences.knocks(link.round) | self._charge.borders.invites(link.round, absences.since) | invites
+        )
+        if invite := invites.pop(link.node, None):
+            self._inviting = link.round + invite.rounds if invite.rounds else self._inviting
+            self._knock = invite.knock
         heirs = {
             node
             for node in mends & ledger.heirs
@@ -264,7 +268,7 @@ class Upkeep:
         post.fetcher.adrift = shifts.adrift() if post.fetcher.summons else ()
         fetches = post.fetcher.due(link.round, absences.own, absences.since)
         owed = routes | mends | plans | orders
-        if not (owed or hails or letters or fetches):
+        if not (owed or invites or letters or fetches):
             return
 
         abroad = {node for node, since in absences.elsewhere.items() if link.round - since >= STAY_ROUNDS}
@@ -276,7 +280,7 @@ class Upkeep:
                 else Update()
             )
             return own._replace(
-                hail=hails.get(node),
+                invite=invites.get(node),
                 mend=self._mend(node) if node in mends else None,
                 plan=plan if node in plans or node in heirs else own.plan,
                 letter=post.letter(node, link.round) if node in letters else None,
@@ -287,37 +291,37 @@ class Upkeep:
             )
 
         away = {node: link.round - since for node, since in absences.since.items()}
-        tolls = {node: min(3.0 * (1 + rounds), _MOST_TOLL) for node, rounds in away.items()}
+        penalties = {node: min(3.0 * (1 + rounds), _MOST_PENALTY) for node, rounds in away.items()}
         for node in absences.cut_off(link.round, ledger.current.routes):
-            tolls[node] = 0
-        tolls |= dict.fromkeys(absences.strays, _MOST_TOLL) | dict.fromkeys(due, _STRAY_TOLL)
+            penalties[node] = 0
+        penalties |= dict.fromkeys(absences.strays, _MOST_PENALTY) | dict.fromkeys(due, _STRAY_PENALTY)
         # Another gateway can change a rank unnoticed, but every sensor listens at the time of its depth.
         ranked = {node for node in ledger.ranked if away.get(node, 0) < AWAY_ROUNDS}
-        ranked.difference_update(graph.nodes[shifts.tolls.is_hard].tolist())
+        ranked.difference_update(graph.nodes[shifts.penalties.is_hard].tolist())
         heading = Heading(shifts.latest.name, start, bool(ranked), bool(absences.strays))
         if rushing:
             ranks = np.where(np.isin(graph.nodes, list(ranked)), graph.ranks, graph.depths)
             if link.round >= self._rush[0]:
                 shunned = np.isin(graph.nodes, list(self._charge.shunned))[graph.tails]
-                tries = shifts.tries + shifts.tolls.blocked / BLOCKED_HOPS + _MOST_TOLL * shunned
+                tries = shifts.tries + shifts.penalties.blocked / BLOCKED_HOPS + _MOST_PENALTY * shunned
                 self._rush = link.round + _RUSH_ROUNDS, tries
             tries, updates = self._rush[1], {node: update(node).encode(node) for node in mends}
             parcels, rushed = inward.rush(
                 graph, ranks, tries, waiting, updates, urgent, ledger.current.routes
             )
-            heading = heading._replace(deputed=link.round if ledger.wards else None)
+            heading = heading._replace(deputed=link.round if ledger.adopted_meshes else None)
             self._forwarder.add(heading._replace(rousing=self._charge.is_rousing(link.round)), parcels)
             self._sent[Topic.MENDED] |= dict.fromkeys(rushed, link.round)
             return
-        engaged = ledger.unmended.union(trunk) if ledger.wards or shifts.displaced - ranked else None
-        nests = self._broods.nests(ledger.owed & self._sent[Topic.RECEIPT].keys())
+        engaged = ledger.unmended.union(trunk) if ledger.adopted_meshes or shifts.displaced - ranked else None
+        nests = self._bundles.nests(ledger.owed & self._sent[Topic.RECEIPT].keys())
         dispatch = DownlinkDispatch(
             shifts.graph,
             ranked,
             shifts.tries,
-            shifts.tolls.by_edge(ledger.current.routes),
+            shifts.penalties.by_edge(ledger.current.routes),
             shifts.wear,
-            tolls,
+            penalties,
             self._busy,
             ChainMap(*self._senders, nests),
             link.round,
@@ -329,21 +333,21 @@ class Upkeep:
         first, rest = (letters, owed) if len(letters) <= _FEW_LETTERS else (set[int](), letters)
         if self._is_mending_a_cut():
             rest, fetches = mends, set()
-        alone = {*letters, *fetches, *hails, *urgent, *mends, *away, *due}
-        (broods := self._broods).form(shifts.latest, routes - alone, self._busy)
-        others = [mends - away.keys(), fetches, rest - broods.nested]
+        alone = {*letters, *fetches, *invites, *urgent, *mends, *away, *due}
+        (bundles := self._bundles).form(shifts.latest, routes - alone, self._busy)
+        others = [mends - away.keys(), fetches, rest - bundles.nested]
         dispatch.pack(
-            {*first, *hails, *(urgent & owed)},
+            {*first, *invites, *(urgent & owed)},
             others,
             _MOST_PARCELS,
-            lambda node: broods.update(node, update).encode(node),
+            lambda node: bundles.update(node, update).encode(node),
         )
-        packed = broods.note_sent(dispatch.packed)
+        packed = bundles.note_sent(dispatch.packed)
         post.fetcher.note_sent(link.round, fetches & packed)
         sent = {Topic.RECEIPT: routes, Topic.MENDED: mends, Topic.PLANNED: plans, Topic.ORDERED: orders}
         for topic, nodes in sent.items():
             self._sent[topic] |= dict.fromkeys(nodes & packed, link.round)
-        self._sent[Topic.RECEIPT] |= dict.fromkeys(broods.members & packed, link.round + BROOD_LEVELS + 1)
+        self._sent[Topic.RECEIPT] |= dict.fromkeys(bundles.members & packed, link.round + BUNDLE_LEVELS + 1)
         strays.note_sent(shifts, routes & packed)
         self._busy |= dict.fromkeys(dispatch.relays(), link.round)
         self._senders[0] = dispatch.senders

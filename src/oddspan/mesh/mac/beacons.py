@@ -1,18 +1,18 @@
 """Finding the clock again. A *train* is a run of beacons on one frequency, and one scan within it is enough.
 
-- A *hail* is a train for whoever is missing near its sender, at the round's end. The gateway asks for it.
+- An *invite* is a train for whoever is missing near its sender, at the round's end. The gateway asks for it.
 - A *wake-up* is for a region that rests, and so has a rough clock. Each sensor that it wakes sends its own
   train, on its own frequencies and at the time of its rank, so that one round can wake a whole mesh.
 - A *flood* is for a region that has no clock at all. Each sensor that it wakes scatters beacons at once, so
   it spreads in every direction and over any link that works.
 
-A wake-up runs only away from a mesh's own gateway. So a hail for a deputy's parcel names the next sensors on
-that parcel's way, and each of them sends its own in a later lane of the same round.
+A wake-up runs only away from a mesh's own gateway. So an invite for a deputy's parcel names the next
+sensors on that parcel's way, and each of them sends its own in a later lane of the same round.
 
-A beacon is *local* if no gateway stands behind it, as when a parent hails a silent child. That gives the
+A beacon is *local* if no gateway stands behind it, as when a parent invites a silent child. That gives the
 time, and ends nobody's rest. A mesh without a gateway would else keep waking itself, and drift away.
 
-Floods and three lanes of hails use the same two frequencies on the whole site, and a blind sensor scans one
+Floods and three lanes of invites use the same two frequencies on the whole site, and a blind sensor scans one
 at a time. It begins with that of the even lanes, so one train finds a sensor that has just rebooted.
 The last lane's moves slowly through all the others, for a sensor that has lost both. That sensor reckons
 where it is from the last round that it knew.
@@ -25,16 +25,16 @@ from typing import Final, NamedTuple
 from oddspan.mesh.mac import frames
 from oddspan.mesh.mac.hopping import beacon_frequency, draw
 from oddspan.mesh.mac.link import Link
-from oddspan.mesh.radio import BEACON_BYTES, BROADCAST, SCAN, Scanned, Steps
 from oddspan.mesh.routes import Neighbour
 from oddspan.mesh.timetable import TRAIN_LANES
+from oddspan.protocol.radio import BEACON_BYTES, BROADCAST, SCAN, Scanned, Steps
 
 _DRIFT: Final = 5e-6
 """The most by which a sensor's clock is expected to run fast or slow."""
 _RANK_BYTES: Final = 2
 _NAME_BYTES: Final = 4
 _SPREAD: Final = 1
-_HAIL: Final = 2
+_INVITE: Final = 2
 _LOCAL: Final = 4
 _COMMON: Final = (4, 14)
 """Frequencies. No one band of interference takes both."""
@@ -49,7 +49,7 @@ _COMMON_ROUNDS: Final = 4
 _MOVING_PART: Final = 3
 """After so many it also scans the moving one, in one round of so many."""
 _EAGER_ROUNDS: Final = 64
-"""A blind sensor scans once in each train's length for so long, while its hails are frequent."""
+"""A blind sensor scans once in each train's length for so long, while its invites are frequent."""
 _LATE_TRAINS: Final = 4
 """After that it scans once in so many."""
 _FLOOD_CHANCES: Final = 12
@@ -64,11 +64,11 @@ class Beacon(NamedTuple):
     sender: Neighbour
     spread: bool
     """Whoever it wakes should wake others."""
-    hail: bool
+    invite: bool
     error: int
     """By how many slots the clock of the sensor that heard it may have been out."""
     onward: Sequence[int] = ()
-    """The sensors that are to hail in the following lanes."""
+    """The sensors that are to invite in the following lanes."""
     local: bool = False
 
 
@@ -85,26 +85,26 @@ def _send(link: Link, slots: Iterable[int], on: int, head: bytes) -> Steps[None]
         yield from link.broadcast(slot, head + (link.base + slot).to_bytes(BEACON_BYTES), on)
 
 
-def hail(
+def invite(
     link: Link, lane: int, rank: int, spread: bool, onward: Sequence[int] = (), local: bool = False
 ) -> Steps[None]:
-    """A sensor keeps whoever has hailed it as one more way."""
+    """A sensor keeps whoever has invited it as one more way."""
     length = link.timetable.train_slots
     start, head = (
         link.timetable.trains + lane * length,
-        _head(rank, _HAIL | _SPREAD * spread | _LOCAL * local),
+        _head(rank, _INVITE | _SPREAD * spread | _LOCAL * local),
     )
     head += b"".join(node.to_bytes(_NAME_BYTES) for node in onward[: TRAIN_LANES - 1 - lane])
     return _send(link, range(start, start + length), _lane_frequency(lane, link.round), head)
 
 
 def pass_on(link: Link, rank: int, onward: Sequence[int]) -> Steps[None]:
-    """A hail that it has just heard, if that names it."""
+    """An invite that it has just heard, if that names it."""
     if link.node in onward:
         lane = (link.now - 1 - link.timetable.trains) // link.timetable.train_slots
         turn = onward.index(link.node) + 1
         if lane + turn < TRAIN_LANES:
-            yield from hail(link, lane + turn, rank, True, onward[turn:])
+            yield from invite(link, lane + turn, rank, True, onward[turn:])
 
 
 def wake_up(link: Link, rank: int, error: int) -> Steps[None]:
@@ -203,7 +203,7 @@ def _read(link: Link, heard: Scanned | None, error: int) -> Steps[Beacon | None]
     if not heard or heard[2] != BROADCAST or len(heard[3]) < 1 + _RANK_BYTES + BEACON_BYTES:
         return None
     payload = heard[3]
-    if payload[0] & ~(_SPREAD | _HAIL | _LOCAL) != frames.BEACON:
+    if payload[0] & ~(_SPREAD | _INVITE | _LOCAL) != frames.BEACON:
         return None
     if (slot := int.from_bytes(payload[-BEACON_BYTES:])) // link.timetable.round_slots != link.round:
         link.enter(slot)
@@ -212,5 +212,5 @@ def _read(link: Link, heard: Scanned | None, error: int) -> Steps[Beacon | None]
     sender = Neighbour(heard[1], int.from_bytes(payload[1 : 1 + _RANK_BYTES]))
     names = range(1 + _RANK_BYTES, len(payload) - BEACON_BYTES, _NAME_BYTES)
     onward = [int.from_bytes(payload[at : at + _NAME_BYTES]) for at in names]
-    spread, is_hail, local = (bool(payload[0] & flag) for flag in (_SPREAD, _HAIL, _LOCAL))
-    return Beacon(sender, spread, is_hail, error, onward, local)
+    spread, is_invite, local = (bool(payload[0] & flag) for flag in (_SPREAD, _INVITE, _LOCAL))
+    return Beacon(sender, spread, is_invite, error, onward, local)

@@ -5,7 +5,7 @@ from hashlib import shake_128
 from itertools import accumulate
 from typing import Final
 
-from oddspan.mesh.radio import FREQUENCIES
+from oddspan.protocol.radio import FREQUENCIES
 
 _LENGTH: Final = 65521
 """A prime, so that no round or period repeats a short run of frequencies."""

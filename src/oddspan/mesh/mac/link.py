@@ -20,9 +20,9 @@ from typing import Final, NamedTuple, Protocol
 
 from oddspan.mesh.mac import frames
 from oddspan.mesh.mac.hopping import cells, frequency
-from oddspan.mesh.radio import BROADCAST, LISTEN, MAX_PAYLOAD, SEND, TAKE_TIME, Frame, Steps
 from oddspan.mesh.routes import Detour
 from oddspan.mesh.timetable import CENSUS_ROUNDS, Timetable, last_census
+from oddspan.protocol.radio import BROADCAST, LISTEN, MAX_PAYLOAD, SEND, TAKE_TIME, Frame, Steps
 
 FRAGMENT_BYTES: Final = MAX_PAYLOAD - 4
 _ALONE: Final = 254

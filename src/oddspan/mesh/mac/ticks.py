@@ -2,8 +2,8 @@
 
 from oddspan.mesh.mac.hopping import frequency
 from oddspan.mesh.mac.link import Link
-from oddspan.mesh.radio import SEND, Steps
 from oddspan.mesh.routes import Route
+from oddspan.protocol.radio import SEND, Steps
 
 
 def keep_time(link: Link, route: Route) -> Steps[None]:

@@ -11,8 +11,8 @@ from oddspan.mesh.planner import proxies, trunk
 from oddspan.mesh.planner.cells import windows
 from oddspan.mesh.planner.clusters import Forest
 from oddspan.mesh.planner.graph import Floats
-from oddspan.mesh.radio import IDLE_LISTEN_UC
 from oddspan.mesh.routes import Backup, Seat, Way
+from oddspan.protocol.radio import IDLE_LISTEN_UC
 
 _HELPERS: Final = 2
 _ASIDE: Final = 0.7, 0.15, 0.03, 0.03

@@ -2,9 +2,9 @@
 
 from typing import Final, TypeVar
 
-from oddspan.mesh import radio
 from oddspan.mesh.mac.link import FRAGMENT_BYTES
 from oddspan.mesh.planner.graph import Floats, Graph
+from oddspan.protocol import radio
 
 N = TypeVar("N", float, Floats)
 PASS_UC: Final = 170

@@ -25,8 +25,8 @@ _SKIP_ESCORTS: Final = 6
 """Of one that skips a node."""
 _RISK_POWER: Final = 4
 _MOST_COST: Final = 90
-"""Of a detour, before tolls. A hop on a clean link costs 2."""
-_HOP_TOLLS: Final = 0, 8, 40
+"""Of a detour, before penalties. A hop on a clean link costs 2."""
+_HOP_PENALTIES: Final = 0, 8, 40
 """Added to each hop in turn, until the cheapest way is short enough."""
 _WEAR_COST: Final = 8
 """Of a new escort whose price is 1."""
@@ -131,8 +131,8 @@ def _ways(
     while len(ways) < _WAYS + (fading and not skips):
         if (ways or not skips) and (direct := graph.edge(start, end)) is not None:
             costs[direct] = np.inf
-        for toll in _HOP_TOLLS:
-            path = graph.path(graph.search(costs + toll, start, _MOST_COST + toll * longest)[1], end)
+        for penalty in _HOP_PENALTIES:
+            path = graph.path(graph.search(costs + penalty, start, _MOST_COST + penalty * longest)[1], end)
             if 1 < len(path) <= longest:
                 break
         else:

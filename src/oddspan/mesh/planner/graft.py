@@ -116,9 +116,9 @@ def graft(
         if above is not None and (edge := graph.edge(positions[node], above)) is not None:
             kept[[edge, graph.reverse[edge]]] = True
     avoided = [*absent, *shunned, *(positions.keys() - routes.keys())]
-    tolls = _ABSENT_HOPS * np.isin(graph.nodes, avoided)[graph.tails]
+    penalties = _ABSENT_HOPS * np.isin(graph.nodes, avoided)[graph.tails]
     for part in _KEPT_HOPS:
-        costs = np.where(kept, part * tries, tries**_RISK_POWER) + tolls
+        costs = np.where(kept, part * tries, tries**_RISK_POWER) + penalties
         before, parents = graph.search(costs, graph.root)[1].tolist(), dict[int, int]()
         for at in np.flatnonzero(sizes).tolist():
             while before[at] >= 0 and at not in parents:

@@ -12,7 +12,7 @@ _MOST_RELAYS: Final = 5
 _WORST_TRIES: Final = 8
 """A link that has been measured as worse is less likely to serve than the one that has just broken."""
 _WORN_HOPS: Final = (0, 6, 18), (0, 3, 15)
-"""E-folds of a relay's price, and their tolls. A mend lasts the shift, and may carry the whole mesh."""
+"""E-folds of a relay's price, and their penalties. A mend lasts the shift, and may carry the whole mesh."""
 _HOP_SLOTS: Final = 9
 """A way round that leaves its hops less time than this makes the pass late."""
 _LATE_SLOTS: Final = 2

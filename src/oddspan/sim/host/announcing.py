@@ -10,7 +10,7 @@ from typing import TypeVar
 
 from oddspan.net.config import Cluster, host_name
 from oddspan.net.transport import Endpoint, Handler
-from oddspan.port.hostlink import StationToHost
+from oddspan.protocol.hostlink import StationToHost
 from oddspan.site.load import load_settings
 
 T = TypeVar("T")

@@ -11,7 +11,7 @@ import msgspec
 import numpy as np
 from msgspec import Struct
 
-from oddspan.port.hostlink import Mark
+from oddspan.protocol.hostlink import Mark
 from oddspan.runtime.files import write_whole
 from oddspan.sim import installer
 from oddspan.sim.medium import Medium, World

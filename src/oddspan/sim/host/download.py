@@ -7,10 +7,10 @@ from collections.abc import Iterable, Sequence
 import msgspec
 from msgspec import structs
 
-from oddspan.port.downloads import LogEnd, Placing, Playing, Stated, Waiting
+from oddspan.downloads.bookmarks import RecordBookmarks
+from oddspan.protocol.downloads import LogEnd, Placing, Playing, Stated, Waiting
 from oddspan.sim.host.joining import Checksums, Joining, ResumePoint, file_of
 from oddspan.sim.host.tally import FileTallies
-from oddspan.site.bookmarks import RecordBookmarks
 from oddspan.site.history import History
 from oddspan.site.load import RECORDED
 from oddspan.site.model import Site

@@ -9,12 +9,13 @@ from typing import Final
 import numpy as np
 
 from oddspan.errors import DecodeError, UserError
-from oddspan.mesh.radio import EXCHANGE_SLOTS
-from oddspan.mesh.wire import Answer
 from oddspan.net.config import Address, Cluster, Role, host_index, host_name
 from oddspan.net.transport import Endpoint, Handler
-from oddspan.port.hostlink import Heard, HostToStation, Outage, Plays, StationToHost
-from oddspan.port.messages import NEVER
+from oddspan.protocol.health import Gauge, HostHealth, single_parents
+from oddspan.protocol.hostlink import Heard, HostToStation, Outage, Plays, StationToHost
+from oddspan.protocol.messages import NEVER
+from oddspan.protocol.radio import EXCHANGE_SLOTS
+from oddspan.protocol.wire import Answer
 from oddspan.sim.border import Border, Crossing
 from oddspan.sim.host.pages import gather_pages
 from oddspan.sim.medium import Medium, WorldChange
@@ -23,7 +24,6 @@ from oddspan.sim.outputs import MeterTotals, start_part
 from oddspan.sim.share import Share, Staging
 from oddspan.site.history import History
 from oddspan.site.model import Site
-from oddspan.telemetry.health import Gauge, HostHealth, single_parents
 
 SLICE_SLOTS: Final = 50
 SLICE_S: Final = 0.05

@@ -13,16 +13,16 @@ import msgspec
 import numpy as np
 from msgspec import structs
 
+from oddspan.downloads.bookmarks import Bookmark, RecordBookmarks, terms_of_use
 from oddspan.errors import UserError
-from oddspan.migration.unmarked import contradicts, former_place, last_time_ms, next_at_another_interval
-from oddspan.port.downloads import File, LogEnd, Placing, Stated
+from oddspan.legacy.unmarked import contradicts, former_place, last_time_ms, next_at_another_interval
+from oddspan.protocol.downloads import File, LogEnd, Placing, Stated
+from oddspan.readings.dating import Dating
+from oddspan.readings.units import unit_fault
+from oddspan.settings.schema import how_to_set
 from oddspan.sim.host.tally import FileRows, FileTallies, FileTally
-from oddspan.site.bookmarks import Bookmark, RecordBookmarks, terms_of_use
-from oddspan.site.dating import Dating
-from oddspan.site.formats.units import unit_fault
 from oddspan.site.history import History
 from oddspan.site.model import Site
-from oddspan.site.settings import how_to_set
 
 
 class ResumePoint(NamedTuple):

@@ -7,7 +7,7 @@ one, as after a restore, its nodes are installed afresh, and until then no bette
 
 from collections.abc import Iterable, Sequence
 
-from oddspan.port.hostlink import Mark, Plays
+from oddspan.protocol.hostlink import Mark, Plays
 
 
 class Marks:

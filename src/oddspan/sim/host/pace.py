@@ -14,8 +14,8 @@ one. So beyond the station's grant a wait passes at real time, as it would on a 
 
 from typing import Final
 
-from oddspan.mesh.radio import SLOTS_PER_SECOND
-from oddspan.port.messages import NEVER
+from oddspan.protocol.messages import NEVER
+from oddspan.protocol.radio import SLOTS_PER_SECOND
 from oddspan.sim.border import NeighbourHost
 from oddspan.sim.medium import Medium
 

@@ -33,16 +33,17 @@ from typing import Final
 from msgspec import structs
 
 from oddspan.errors import DecodeError, UserError
-from oddspan.mesh.radio import SLOTS_PER_SECOND
-from oddspan.mesh.wire import Finish
 from oddspan.net.config import Cluster, host_index, host_name
 from oddspan.net.transport import beats_of, stretch
-from oddspan.port.client import PortClient
-from oddspan.port.downloads import Stated
-from oddspan.port.hostlink import Heard, HostToStation, Mark, Plays, StationToHost
-from oddspan.port.kept import KeptRevisions
-from oddspan.port.messages import NEVER, REPORT_S, Words, stage
-from oddspan.port.revisions import lent
+from oddspan.protocol.client import PortClient
+from oddspan.protocol.downloads import Stated
+from oddspan.protocol.hostlink import Heard, HostToStation, Mark, Plays, StationToHost
+from oddspan.protocol.kept import KeptRevisions
+from oddspan.protocol.messages import NEVER, REPORT_S, Words, stage
+from oddspan.protocol.radio import SLOTS_PER_SECOND
+from oddspan.protocol.revisions import lent
+from oddspan.protocol.wire import Finish
+from oddspan.readings.cache import NoScratchError
 from oddspan.runtime.tasks import background
 from oddspan.runtime.trouble import Trouble
 from oddspan.sim.border import Border, Crossing
@@ -54,7 +55,6 @@ from oddspan.sim.host.pace import Pace, most_lag_slots
 from oddspan.sim.host.tally import FileTallies
 from oddspan.sim.medium import Medium, WorldChange
 from oddspan.sim.share import Share
-from oddspan.site.formats.cache import NoScratchError
 from oddspan.site.history import SiteRevision
 from oddspan.site.model import Site
 from oddspan.station.setup import follows_revisions

@@ -15,10 +15,10 @@ import numpy as np
 from msgspec import Struct, structs
 from numpy.typing import NDArray
 
+from oddspan.downloads.bookmarks import Bookmark, RecordBookmarks
+from oddspan.readings.timeline import Timeline
+from oddspan.readings.times import Times
 from oddspan.runtime.files import write_whole
-from oddspan.site.bookmarks import Bookmark, RecordBookmarks
-from oddspan.site.formats.timeline import Timeline
-from oddspan.site.formats.times import Times
 
 log = logging.getLogger(__name__)
 

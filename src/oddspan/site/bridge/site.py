@@ -14,15 +14,15 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from oddspan.errors import UserError
-from oddspan.site import limits
+from oddspan.settings import limits
+from oddspan.settings.schema import SiteSettings
+from oddspan.settings.values import Readings
 from oddspan.site.bridge.loads import SpanLoads, draw_cracks
 from oddspan.site.bridge.span import KINDS, LENGTH_M, LOSS, BridgeSpan
 from oddspan.site.events import event_notices, read_events
 from oddspan.site.graph import slice_ranks
 from oddspan.site.links import Links, hop_bytes
 from oddspan.site.model import FaultEvent, Site, ValuesAre
-from oddspan.site.settings import SiteSettings
-from oddspan.site.values import Readings
 
 SPANS_KEPT: Final = 4
 """Spans whose links stay in memory: enough for one gateway's survey."""

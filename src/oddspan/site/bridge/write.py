@@ -8,14 +8,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from oddspan.errors import UserError
+from oddspan.readings.writing import write_csv
 from oddspan.runtime.files import written_whole
-from oddspan.site import limits
+from oddspan.settings import limits
+from oddspan.settings.file import parse_settings
+from oddspan.settings.schema import USUAL_K, Bridge, usual_k
+from oddspan.settings.values import Readings
 from oddspan.site.bridge.site import BridgeSite
 from oddspan.site.bridge.span import KINDS, BridgeSpan
-from oddspan.site.formats.writing import write_csv
-from oddspan.site.settings import USUAL_K, Bridge, usual_k
-from oddspan.site.settings_file import parse_settings
-from oddspan.site.values import Readings
 
 SPREADSHEET_COLUMNS: Final = 16_384
 CSV_READINGS: Final = 2_000_000
@@ -114,7 +114,7 @@ def _write_records(
 def _write_parquet(path: Path, sensors: list[str], values: Readings, count: int) -> None:
     import polars as pl
 
-    from oddspan.site.parts import write_parts
+    from oddspan.readings.parts import write_parts
 
     names, step = pl.Series(sensors), max(PARQUET_ROWS // len(sensors), 1)
 

@@ -19,9 +19,9 @@ from oddspan.mesh.gateway.contributions import Contributions, Contributors
 from oddspan.mesh.gateway.gateway import Gateway
 from oddspan.mesh.mac.link import Link
 from oddspan.mesh.memory import POOL_BYTES
-from oddspan.mesh.radio import TELL, WAIT, Steps
 from oddspan.mesh.sensor import Sensor
-from oddspan.mesh.wire import Finish
+from oddspan.protocol.radio import TELL, WAIT, Steps
+from oddspan.protocol.wire import Finish
 
 VALUE_BYTES: Final = 0.75
 """In a block that rests on the last round's."""

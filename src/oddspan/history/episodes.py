@@ -1,0 +1,366 @@
+"""The questions that the saved findings and the judge's memory answer."""
+
+import heapq
+import sqlite3
+import sys
+from collections.abc import Iterator
+from itertools import chain
+from typing import Any, Final, NamedTuple
+
+import msgspec
+from msgspec import Struct, field
+
+from oddspan.alarms.events import StoredAction, StoredAlarm, StoredEvent
+from oddspan.alarms.findings import LogPosition, WorksEvent
+from oddspan.alarms.judge import ChargeReport, JudgeState, Planned, Unsaved
+from oddspan.alarms.limits import Incident
+from oddspan.alarms.rules import LATCHED, Tracker
+from oddspan.alarms.runs import ListRun, Runs, blocks_holding
+from oddspan.alarms.works import Booking
+from oddspan.api.models import AlarmState, ChangeKind
+from oddspan.history.histories import Histories
+from oddspan.history.ledger import SPACING, STATES, Filed
+from oddspan.log.decision import Ranges
+from oddspan.site.history import History
+from oddspan.site.model import Site
+
+FIRST_DELIVERY_ROUNDS: Final = 2880
+"""A webhook that is added to an old log starts this many rounds back."""
+SHOWN_ACTIONS: Final = 20
+_OF_SENSOR: Final = "(SELECT alarm FROM members WHERE block IN (SELECT value FROM json_each(:blocks)))"
+_OPEN_IN: Final = """(SELECT number FROM events INDEXED BY by_alarm WHERE alarm IN (
+        SELECT id FROM alarms WHERE state < 4 AND cleared IS NULL
+        UNION SELECT id FROM alarms WHERE ended_by NOT NULL
+        UNION SELECT alarm FROM events WHERE number >= :first
+    ) UNION SELECT number FROM events INDEXED BY by_alarm WHERE alarm > 'works-' AND alarm < 'works.')"""
+_ALARM: Final = msgspec.msgpack.Decoder(StoredAlarm)
+_EVENT: Final = msgspec.msgpack.Decoder(StoredEvent)
+_WORKS: Final = msgspec.msgpack.Decoder(WorksEvent)
+_DEED: Final = msgspec.msgpack.Decoder(StoredAction)
+
+
+class TimeWindow(NamedTuple):
+    """A span of time, and the rounds that lie in it."""
+
+    rounds: list[range]
+    since_ms: int
+    until_ms: int
+
+
+class NumberedWorksEvent(NamedTuple):
+    """An event that is about works, as they were planned."""
+
+    number: int
+    round: int
+    id: int
+    booking: Booking
+    deed: StoredAction
+    revision: int
+
+
+class NumberedEvent(NamedTuple):
+    number: int
+    event: StoredEvent
+    deed: StoredAction | None
+
+
+class Episode(NamedTuple):
+    alarm: StoredAlarm
+    sensors: Ranges
+    acknowledged: StoredAction | None
+    shelved: StoredAction | None
+    deeds: list[StoredAction]
+    revision: int
+    """The last round's while it is active, and then the one under which it rose."""
+    incident: Incident | None = None
+    """Of an active `limit` alarm."""
+
+
+class IndexProgress(Struct):
+    """What a snapshot holds besides the tables."""
+
+    basis: str
+    filed: Filed = field(default_factory=Filed)
+    memory: JudgeState = field(default_factory=JudgeState)
+    unsaved: list[Unsaved] = field(default_factory=list)
+    began: LogPosition = LogPosition()
+    """The checkpoint from which the judge has come."""
+    overruled: bool = False
+    """The saved alarms have overruled its own since the last checkpoint."""
+    listings: int = 0
+    """Of outliers, since then."""
+    runs: Runs = field(default_factory=Runs)
+    """Of the histories."""
+    last_read: tuple[int, bytes] = 0, b""
+    """How many rounds there are up to the last that was read, and its digest."""
+
+
+class Episodes:
+    def __init__(self, db: sqlite3.Connection, history: History, progress: IndexProgress) -> None:
+        self._db = db
+        self._history = history
+        self.progress = progress
+        self.histories = Histories(db, progress.runs)
+
+    @property
+    def memory(self) -> JudgeState:
+        return self.progress.memory
+
+    @property
+    def tracker(self) -> Tracker:
+        return self.memory.panel.tracker
+
+    @property
+    def site(self) -> Site:
+        """Under the last round's revision."""
+        return self._history.sites[self.tracker.revision]
+
+    @property
+    def settled(self) -> LogPosition:
+        """The place up to which all findings are saved. Alarms and events are served as of it."""
+        return self.progress.unsaved[0].before if self.progress.unsaved else self.memory.mark
+
+    @property
+    def rounds(self) -> int:
+        return self.settled.rounds
+
+    @property
+    def next_sequence(self) -> int:
+        """No delivery of findings that are still to be saved will have a lower number."""
+        return self.progress.filed.sequence + SPACING
+
+    def act(self, nonce: bytes) -> tuple[bytes, str | None] | None:
+        """The note that was saved with this nonce, and why it took no effect, if so."""
+        query = "SELECT body, refusal FROM acts WHERE nonce = ?"
+        row: tuple[bytes, str | None] | None = self._db.execute(query, (nonce,)).fetchone()
+        return row
+
+    def first_with(self, nonce: bytes) -> int | None:
+        note: int | None = self._value("SELECT min(note) FROM acts WHERE nonce = ?", nonce)
+        return note
+
+    def act_in(self, note: int) -> bytes | None:
+        body: bytes | None = self._value("SELECT body FROM acts WHERE note = ?", note)
+        return body
+
+    def ended_by(self, revision: int) -> dict[str, Ranges]:
+        """By id, the sensors that raised each alarm."""
+        query = """SELECT body FROM alarms WHERE ended_by = ?
+            ORDER BY cleared, (SELECT min(number) FROM events WHERE alarm = id)"""
+        alarms = (_ALARM.decode(body) for (body,) in self._db.execute(query, (revision,)))
+        return {each.id: each.origin.sensors for each in alarms}
+
+    def has_alarm(self, alarm: str) -> bool:
+        return bool(self._value("SELECT 1 FROM alarms WHERE id = ?", alarm))
+
+    def alarm(self, name: str, events: int = sys.maxsize) -> StoredAlarm | None:
+        """As it was last saved, if it is in the first so many events."""
+        query = """SELECT body FROM alarms
+            WHERE id = ?1 AND EXISTS (SELECT 1 FROM events WHERE alarm = ?1 AND number <= ?2)"""
+        body = self._value(query, name, events)
+        return _ALARM.decode(body) if body else None
+
+    def last_event(self, name: str, events: int, *changes: ChangeKind) -> StoredEvent | None:
+        """Of that alarm, with one of these changes, within the first so many events."""
+        query = """SELECT body FROM events WHERE alarm = ? AND number <= ?
+            AND change IN (SELECT value FROM json_each(?)) ORDER BY number DESC LIMIT 1"""
+        body = self._value(query, name, events, msgspec.json.encode(changes).decode())
+        return _EVENT.decode(body) if body else None
+
+    def inherited_shelf(self, name: str) -> int | None:
+        """The act of the shelf under which it first rose."""
+        body = self._value("SELECT body FROM events WHERE alarm = ? ORDER BY number LIMIT 1", name)
+        first = _EVENT.decode(body) if body else None
+        return first.alarm.shelf.act if first and first.change == "raised" and first.alarm.shelf else None
+
+    def episode(self, alarm: str) -> Episode | None:
+        return next(self._episodes("id = :alarm", alarm=alarm), None)
+
+    def open_alarms(self) -> list[StoredAlarm]:
+        query = "SELECT body FROM alarms WHERE state < 4 ORDER BY raised, id"
+        return [_ALARM.decode(body) for (body,) in self._db.execute(query)]
+
+    def last_ended(self, limit: int) -> list[StoredAlarm]:
+        query = "SELECT body FROM alarms WHERE cleared NOT NULL ORDER BY cleared DESC, id LIMIT ?"
+        return [_ALARM.decode(body) for (body,) in self._db.execute(query, (limit,))][::-1]
+
+    def counts(self) -> dict[str, int]:
+        counts = dict(self._db.execute("SELECT state, count(*) FROM alarms WHERE state < 4 GROUP BY state"))
+        return {state: counts.get(place, 0) for place, state in enumerate(STATES[:-1])}
+
+    def listed(
+        self,
+        state: AlarmState | None,
+        offset: int,
+        limit: int,
+        after: str | None = None,
+        resettable: bool | None = None,
+    ) -> list[Episode]:
+        """With `after` they go by id, an order in which no action moves an alarm from one page to another."""
+        order = "ORDER BY state, raised DESC, tag" if after is None else "AND id > :after ORDER BY id"
+        wanted = "" if state is None else f"AND state = {STATES.index(state)}"
+        if resettable is not None:
+            wanted += f" AND (id IN (SELECT value FROM json_each(:ready))) = {resettable}"
+        ready = msgspec.json.encode(self.tracker.resettable()).decode()
+        clauses = f"state < 4 {wanted} {order} LIMIT :limit OFFSET :offset"
+        return list(self._episodes(clauses, limit=limit, offset=offset, after=after, ready=ready))
+
+    def alarms_of(self, sensor: int, limit: int) -> list[Episode]:
+        """Up to `limit` of its own, and as many that it shared: the active ones, then the newest first."""
+        order, found = "ORDER BY cleared NOT NULL, raised DESC LIMIT :limit", list[Episode]()
+        for whose in ("id = tag", "id != tag"):
+            clauses = f"{whose} AND id IN {_OF_SENSOR} {order}"
+            found += self._episodes(clauses, blocks=self._blocks(sensor), limit=limit)
+        risen = (each for each in found if each.alarm.severity and not each.alarm.same_as)
+        return sorted(
+            risen, key=lambda episode: (episode.alarm.cleared is not None, -episode.alarm.origin.alarm.raised)
+        )
+
+    def runs_of(self, sensor: int, before: int, limit: int) -> tuple[list[ListRun], bool]:
+        self.histories.require(self.tracker.rounds)
+        return self.histories.runs_of(sensor, self.site.sensors, before, limit)
+
+    def rounds_with_values(self, sensor: int, first: int) -> list[range]:
+        self.histories.require(self.tracker.rounds)
+        return self.histories.rounds_with_values(sensor, first)
+
+    def pins(self) -> dict[int, StoredAction]:
+        return self.memory.pins
+
+    def works(self, offset: int, limit: int) -> list[Planned]:
+        live = self.tracker.schedule.bookings
+        ordered = sorted(self.memory.works.values(), key=lambda each: (each.id not in live, -each.id))
+        return ordered[offset:][:limit]
+
+    def saved_works(self) -> dict[int, Planned]:
+        """By id, as their events have them."""
+        query = """SELECT events.body, nonce FROM events INDEXED BY by_alarm JOIN acts ON note = act
+            WHERE alarm > 'works-' AND alarm < 'works.' ORDER BY number"""
+        found: dict[int, Planned] = {}
+        for body, nonce in self._db.execute(query).fetchall():
+            event = _WORKS.decode(body)
+            if (deed := self._deed(event.act)).change == "works_planned":
+                found[event.id] = Planned(event.id, nonce, event.booking, deed, None)
+            elif event.id in found:
+                found[event.id] = found[event.id]._replace(ended=deed)
+        return found
+
+    def works_with(self, works_id: int) -> list[Planned]:
+        return [self.memory.works[works_id]] if works_id in self.memory.works else []
+
+    def works_id(self, nonce: bytes) -> int:
+        """Of the works that were planned with this nonce."""
+        return {each.nonce: each.id for each in self.memory.works.values()}[nonce]
+
+    def charge_of(self, sensor: int) -> ChargeReport | None:
+        return self.memory.charges.get(sensor)
+
+    def lowest_charges(self, limit: int) -> list[ChargeReport]:
+        return heapq.nsmallest(limit, self.memory.charges.values(), lambda each: (-each.parts, each.sensor))
+
+    def events(
+        self,
+        after: int,
+        limit: int,
+        before: int | None = None,
+        window: TimeWindow | None = None,
+        sensor: int | None = None,
+        alarm: str | None = None,
+        open_in: int = 0,
+    ) -> list[NumberedEvent | NumberedWorksEvent]:
+        """The first `limit` that match or, with `before`, the last. Either way they are in order.
+
+        `open_in` leaves out the alarms that had ended by themselves, and had their last event, before it.
+        """
+        stop = self.progress.filed.mark.events + 1
+        bindings: dict[str, Any] = {"alarm": alarm, "limit": limit, "after": after}
+        bindings["before"] = stop if before is None else min(before, stop)
+        clauses = "number > :after AND number < :before"
+        if window is not None:
+            # An action in a standstill comes long after its round.
+            own = "time_ms >= :since AND time_ms < :until"
+            bindings.update(since=window.since_ms, until=window.until_ms)
+            query = f"SELECT min(number), max(number) + 1 FROM events INDEXED BY by_time WHERE {own}"
+            spans = [(self.first_event(each.start), self.first_event(each.stop)) for each in window.rounds]
+            ends = list(filter(None, chain(self._db.execute(query, bindings).fetchone(), *spans))) or [0]
+            inside = """SELECT 1 FROM json_each(:spans)
+                WHERE number >= json_extract(value, '$[0]') AND number < json_extract(value, '$[1]')"""
+            clauses += f" AND coalesce({own}, EXISTS ({inside}))"
+            bindings.update(
+                after=max(after, min(ends) - 1),
+                before=min(bindings["before"], max(ends)),
+                spans=msgspec.json.encode(spans).decode(),
+            )
+        if alarm is not None:
+            clauses += " AND alarm = :alarm"
+        if sensor is not None:
+            clauses += f" AND alarm IN {_OF_SENSOR}"
+            bindings["blocks"] = self._blocks(sensor)
+        if open_in:
+            bindings["first"] = self.first_event(open_in)
+            clauses += f" AND number IN {_OPEN_IN}" if bindings["after"] + 1 < bindings["first"] else ""
+        clauses += f" ORDER BY number {'' if before is None else 'DESC'} LIMIT :limit"
+        return sorted(self._happenings(clauses, **bindings), key=lambda event: event.number)
+
+    def next_changes(self, after: int | None) -> tuple[int, list[NumberedEvent | NumberedWorksEvent]] | None:
+        """The first delivery after the one with that number: its own number, and its events."""
+        if after is None:
+            query = "SELECT sequence FROM events WHERE round >= ? ORDER BY round, number LIMIT 1"
+            sequence = self._value(query, (self.progress.filed.hooked_round or 0) - FIRST_DELIVERY_ROUNDS)
+        else:
+            sequence = self._value("SELECT min(sequence) FROM events WHERE sequence > ?", after)
+        if sequence is None:
+            return None
+        return sequence, list(self._happenings("sequence = :sequence ORDER BY number", sequence=sequence))
+
+    def site_at(self, sequence: int) -> Site:
+        """As it was at the delivery with that number."""
+        revision: int = self._value("SELECT revision FROM events WHERE sequence = ? LIMIT 1", sequence)
+        return self._history.sites[revision]
+
+    def _value(self, query: str, *bindings: object) -> Any:
+        """Of a query for one column of one row, or None if there is no such row."""
+        (value,) = self._db.execute(query, bindings).fetchone() or (None,)
+        return value
+
+    def first_event(self, round: int) -> int:
+        """The number that the first event of that round or a later one has, or will have."""
+        query = """SELECT coalesce(
+            (SELECT number FROM events WHERE round >= ? ORDER BY round, number LIMIT 1),
+            (SELECT max(number) + 1 FROM events), 1)"""
+        number: int = self._value(query, round)
+        return number
+
+    def _episodes(self, clauses: str, **bindings: Any) -> Iterator[Episode]:
+        panel = self.memory.panel
+        as_converted = panel.tracker.rounds == self.memory.converted_rounds
+        wanting = panel.tracker.wanting()
+        actions = """SELECT act FROM events WHERE alarm = ? AND act NOT NULL AND change != 'cleared'
+            ORDER BY number DESC LIMIT ?"""
+        for (body,) in self._db.execute(f"SELECT body FROM alarms WHERE {clauses}", bindings):
+            alarm = _ALARM.decode(body) if as_converted else panel.now(_ALARM.decode(body))
+            name, active, shelf = alarm.origin.alarm, alarm.cleared is None, alarm.shelf
+            yield Episode(
+                alarm,
+                wanting.get(name, []) if active and name.kind not in LATCHED else alarm.last_rise.sensors,
+                None if alarm.acknowledged is None else self._deed(alarm.acknowledged),
+                None if shelf is None else self._deed(shelf.act)._replace(shelf=shelf),
+                [self._deed(act) for (act,) in self._db.execute(actions, (alarm.id, SHOWN_ACTIONS))][::-1],
+                self.site.revision if active else alarm.origin.revision,
+                panel.tracker.limits.incidents.get(alarm.id) if active else None,
+            )
+
+    def _happenings(self, clauses: str, **bindings: Any) -> Iterator[NumberedEvent | NumberedWorksEvent]:
+        query = f"SELECT number, act, change, body FROM events WHERE {clauses}"
+        for number, act, change, body in self._db.execute(query, bindings):
+            if change:
+                yield NumberedEvent(number, _EVENT.decode(body), None if act is None else self._deed(act))
+            else:
+                round, revision, works, booking, _ = _WORKS.decode(body)
+                yield NumberedWorksEvent(number, round, works, booking, self._deed(act), revision)
+
+    def _deed(self, note: int) -> StoredAction:
+        return _DEED.decode(self._value("SELECT deed FROM acts WHERE note = ?", note))
+
+    def _blocks(self, sensor: int) -> str:
+        return str(blocks_holding(sensor, self.site.sensors))

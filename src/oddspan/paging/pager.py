@@ -1,0 +1,269 @@
+"""Decides what this station must tell, and when. The webhook and the Alertmanagers only deliver it.
+
+One rule: whatever a station knows of is told, by the leader at once and by any other once it has waited for
+`STALL_S`. A rise that has waited so long to be saved, judged or delivered goes ahead. So a page may come
+twice, but no state of the cluster or of a route keeps it from coming at all.
+"""
+
+import asyncio
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+from typing import Final, TypeVar
+
+import msgspec
+from msgspec import Struct
+
+from oddspan.alarms.findings import decoded
+from oddspan.api.backend import Backend, Unavailable, WebOptions
+from oddspan.api.models import Status
+from oddspan.api.watch import StatusWatch
+from oddspan.history.index import AlarmIndex
+from oddspan.history.views import AlarmViews
+from oddspan.log.database import StoreError
+from oddspan.paging import indexer
+from oddspan.paging.early import EarlyPages
+from oddspan.paging.indexer import SAVE_TIMEOUT_S, AlarmIndexer, Delay
+from oddspan.paging.unsaved import Ahead, RecentAlarms, UnsavedAlarms
+from oddspan.runtime.process import together
+from oddspan.runtime.threads import Threads
+
+T = TypeVar("T")
+
+DISK_TIMEOUT_S: Final = 1.0
+ASK_TIMEOUT_S: Final = 30.0
+REPLAY_S: Final = 60.0
+"""After a restore, a feed gets so long to begin judging the lost rounds again, and to go on with that."""
+STAGGER: Final = 0.2
+"""Each station after the leader waits longer by this share, so that two seldom stand in at once."""
+
+
+class _UntoldStandstill(Struct, frozen=True, array_like=True, tag="standstill"):
+    """The leader gets no rounds, and cannot tell anybody. Its id has the term and the last round."""
+
+    cause: str
+
+
+_STANDSTILL: Final = msgspec.msgpack.Decoder(_UntoldStandstill)
+
+
+class Pager:
+    def __init__(
+        self,
+        options: WebOptions,
+        backend: Backend,
+        watch: StatusWatch,
+        alarms: AlarmIndexer,
+        unsaved: UnsavedAlarms,
+        views: AlarmViews,
+    ) -> None:
+        self.backend, self.watch, self.indexer, self.views = backend, watch, alarms, views
+        self.stations = sorted({*options.stations, watch.status.name})
+        self._unsaved = unsaved
+        self._recent = RecentAlarms(backend, views)
+        self._early = EarlyPages(options.folder)
+        self._lock, self._writer = asyncio.Lock(), Threads("pages")
+        self._unable, self._standstill = Delay(), Delay()
+        self._saved: tuple[int | None, int] | None = None
+        self._has_webhook = options.webhook is not None
+        self._judged_rounds: int | None = None
+        """How many were saved when its alarms were last abreast of the log, or when it first had a log."""
+        self._untold: dict[str, str] = {}
+        """The cause in the last `_UntoldStandstill`, by its id."""
+
+    @property
+    def is_paired(self) -> bool:
+        """It knows all that is saved, and can save."""
+        return self.watch.status.serving and self.watch.status.saving
+
+    @property
+    def leads(self) -> bool:
+        return self.is_paired and self.watch.status.leader == self.watch.status.name
+
+    @property
+    def is_alone(self) -> bool:
+        """It has long been unable to save, so it cannot know what any other station has told."""
+        return not self.watch.status.saving and self._unable.stall is not None
+
+    @property
+    def is_troubled(self) -> bool:
+        """No rounds are being saved, as far as it knows, though perhaps not for long yet."""
+        status = self.watch.status
+        has_stopped = "rounds" in status.stalls or _standstill_id(status) in self._untold
+        return not status.saving or self._unable.is_waiting or has_stopped
+
+    @property
+    def outage(self) -> str | None:
+        """Why no rounds have been saved for long, if this station is the one to say so."""
+        if self.is_alone:
+            return f"cannot save rounds: {self.watch.status.reason}"
+        standstill = self._standstill.stall if self.is_troubled else None
+        return standstill and f"has no rounds to save: {standstill}"
+
+    def has_ended(self, rounds: int, is_inherited: bool) -> bool:
+        """Whether the outage is over that this station told of when so many rounds were saved.
+
+        A station that has started since knows of no standstill yet, so only the rounds can show it.
+        """
+        has_moved = self.watch.rounds != rounds or not (self.is_troubled or is_inherited)
+        return self.is_paired and has_moved and not (self.outage or self._early.kept)
+
+    async def run(self, is_mute: Callable[[], bool]) -> None:
+        """It `is_mute` while it cannot reach its webhook, or any of its Alertmanagers."""
+        await together(self._follow_status(), self._hand_over(), self._share_standstill(is_mute))
+
+    async def pause(self, status: Status, most_s: float = float("inf")) -> None:
+        """Until the status is no longer that one, and at most for a tick."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(min(most_s, StatusWatch.TICK_S)):
+                if status == self.watch.status:
+                    await self.watch.changed.wait()
+
+    async def ask(
+        self, question: Callable[[AlarmIndex], T], is_patient: bool = False, settled: bool = True
+    ) -> T:
+        """An index that is rebuilt or hangs holds up nothing else that must be told, unless it `is_patient`.
+
+        If `settled`, findings that a pair is saving are awaited, as a slow disk may always have some.
+        """
+        with suppress(TimeoutError):
+            async with asyncio.timeout(ASK_TIMEOUT_S):
+                if not self.indexer.behind:
+                    await self.indexer.ready(settled=False, is_patient=is_patient)
+                    settled |= self.indexer.owes_conversion
+                    return await self.indexer.ask(question, settled=settled, is_patient=True)
+        raise Unavailable("its alarms are behind its log")
+
+    async def ask_of_saved(self, question: Callable[[AlarmIndex], T]) -> T:
+        """Later findings change no saved event, so none is awaited."""
+        return await self.ask(question, settled=False)
+
+    async def ahead(self) -> list[Ahead]:
+        """The rises that cannot wait to be saved and judged. The log will hear of each, so page them all."""
+        async with self._lock:
+            has_log = self.watch.status.log is not None
+            if self.indexer.behind and (self.is_alone or self.leads):
+                told_rounds = None if self._has_webhook else self._judged_rounds or 0
+                rises = await self._recent.raised(self.watch.status, told_rounds, self.is_alone)
+            else:
+                self._recent.forget()
+                rises = await self._unsaved.raised_so_far() if self.is_alone or self.leads else []
+            pages = (each.page for each in rises if each.page)
+            if kept := self._early.keep(each._replace(is_numbered=has_log) for each in pages):
+                await self.write(partial(self._early.write, kept))
+            return rises
+
+    async def write(self, work: Callable[[], None]) -> None:
+        """To the station's folder. If that hangs, it holds up no page for long, and no other thread."""
+        writing = asyncio.get_running_loop().run_in_executor(self._writer, work)
+        await asyncio.wait([writing], timeout=DISK_TIMEOUT_S)
+
+    async def save(self, note: bytes, note_id: str | None = None) -> None:
+        try:
+            async with asyncio.timeout(SAVE_TIMEOUT_S):
+                await (self.backend.submit_as(note_id, note) if note_id else self.backend.submit(note))
+        except TimeoutError:
+            raise Unavailable("what was paged could not be saved") from None
+
+    async def _follow_status(self) -> None:
+        """It waits for no disk and no receiver."""
+        while True:
+            self._follow(status := self.watch.status)
+            await self.pause(status)
+
+    def _follow(self, status: Status) -> None:
+        before, self._saved = self._saved, (status.last_saved, status.late)
+        if not status.saving:
+            self._unable.begin("it has no pair")
+        elif not status.pending or self._saved != before:  # A pair that saves nothing ends no outage.
+            self._unable.end()
+        if cause := status.stalls.get("rounds") if self.leads else self._untold.get(_standstill_id(status)):
+            self._standstill.blame(cause)
+        else:
+            self._standstill.end()
+        if (needed := self.is_alone and status.log is not None) != self.indexer.needed:
+            self.indexer.needed = needed
+            self.watch.changed.fire()
+        if self.indexer.has_caught_up or (self._judged_rounds is None and status.last_saved is not None):
+            self._judged_rounds = self.watch.rounds
+
+    async def _share_standstill(self, is_mute: Callable[[], bool]) -> None:
+        """Only the leader knows that rounds have stopped. If it alone has gateways, it cannot give way."""
+        known = None
+        while True:
+            name = _standstill_id(status := self.watch.status)
+            with suppress(Unavailable, StoreError):
+                if self.is_paired and known != (name, status.notes):
+                    note = await asyncio.to_thread(self.backend.note, name)
+                    untold = decoded(_STANDSTILL, note.body) if note else None
+                    known, self._untold = (name, status.notes), {name: untold.cause} if untold else {}
+                elif self.leads and (cause := self._standstill.stall) and is_mute() and not self._untold:
+                    await self.save(msgspec.msgpack.encode(_UntoldStandstill(cause)), name)
+            await self.pause(status)
+
+    async def _hand_over(self) -> None:
+        """Tells the log what went ahead, once it has the verdicts. In a rebuild there is more to come."""
+        while True:
+            status, paths = self.watch.status, list(self._early.kept)
+            if paths and self.is_paired and not (status.pending or self.indexer.behind):
+                with suppress(Unavailable, StoreError):
+                    last_ms = await self._await_replay(paths)
+                    history = await asyncio.to_thread(self.backend.history)
+                    for note in await asyncio.to_thread(self._early.notes, paths, history, last_ms):
+                        await self.save(note)
+                    await self._early.forget(paths)
+            await self.pause(status)
+
+    async def _await_replay(self, paths: list[Path]) -> int | None:
+        """While a log that is behind these pages gains on them. Returns the time of its last round."""
+        pages = (page for path in paths for page in self._early.kept[path])
+        paged_ms = max(page.time_ms or 0 for page in pages)
+        rounds, until_s, last_ms = self.watch.rounds, time.monotonic() + REPLAY_S, None
+        while (last := (status := self.watch.status).last_saved) is not None:
+            last_ms = await asyncio.to_thread(self.backend.time_ms, last)
+            if (last_ms or paged_ms) >= paged_ms or time.monotonic() >= until_s:
+                break
+            if not self.is_paired:
+                raise Unavailable("this station has lost its pair")
+            if last - rounds > 2 * REPLAY_S / self.backend.site.round_seconds:
+                rounds, until_s = last, time.monotonic() + REPLAY_S
+            await self.pause(status)
+        return last_ms
+
+
+class PagingTurn:
+    """Whether this station is the one to tell a sender what is waiting for it."""
+
+    def __init__(self, pager: Pager) -> None:
+        self._pager = pager
+        self._led: int | None = None
+        """The term in which it led at the last look."""
+        self._is_own = False
+        self._since_s: float | None = None
+
+    def has_come(self, is_waiting: bool) -> bool:
+        """Call this at each look. The turn then lasts until nothing waits, or until `give_way`."""
+        pager, now_s = self._pager, time.monotonic()
+        led = pager.watch.status.term if pager.leads else None
+        if led != self._led or not is_waiting:
+            self._led, self._is_own, self._since_s = led, pager.leads, None
+        if is_waiting and pager.is_paired:
+            self._since_s = self._since_s or now_s
+            self._is_own |= now_s - self._since_s > indexer.STALL_S * (1 + STAGGER * self._place)
+        return is_waiting and (pager.is_alone or (self._is_own and pager.is_paired))
+
+    def give_way(self) -> None:
+        """Another station is getting on with it."""
+        self._is_own, self._since_s = False, None
+
+    @property
+    def _place(self) -> int:
+        status = self._pager.watch.status
+        return sorted(self._pager.stations, key=lambda name: name != status.leader).index(status.name)
+
+
+def _standstill_id(status: Status) -> str:
+    """A further round ends the standstill, and another leader judges for itself."""
+    return f"standstill_{status.term}_{status.last_saved}"

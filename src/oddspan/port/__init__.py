@@ -1,1 +1,0 @@
-"""The gateway port: its messages, and the side of it that gateways, hosts and feeds share."""

@@ -1,0 +1,318 @@
+"""The server of the gateway port: reports in, replies and named verdicts out. No I/O.
+
+It checks each report, and hands it to its parts: `ConfigSync` for the revisions, `Clock` for the rounds and
+their names, and for hosts `Pacer` and `Placer`. In lockstep, `Turns` takes the clock's place.
+"""
+
+from collections.abc import Callable
+from functools import partial
+from typing import Any, Final
+
+from msgspec import structs
+
+from oddspan.api.backend import Wanted
+from oddspan.api.holdings import Holding
+from oddspan.errors import DecodeError
+from oddspan.log.decision import Decision
+from oddspan.net.config import Cluster
+from oddspan.protocol.hostlink import HostToStation, StationToHost
+from oddspan.protocol.messages import LEAD_ROUNDS, REPORT_S, GatewayToStation, StationToGateway, Words
+from oddspan.settings.limits import MAX_ROUNDS
+from oddspan.site.history import History
+from oddspan.site.model import Site
+from oddspan.station.clock import Clock
+from oddspan.station.config_sync import ConfigSync
+from oddspan.station.downloads import Placer
+from oddspan.station.intake import Intake
+from oddspan.station.pacing import Pacer
+from oddspan.station.peers import Peers, RevisionInterval
+from oddspan.station.setup import settings_for
+from oddspan.station.slack import Slack
+from oddspan.station.succession import Succession
+from oddspan.station.turns import Turns
+
+ENDLESS_ROUNDS: Final = 2**39
+"""Real gateways' readings never end. This is 17,000 years of the shortest rounds."""
+
+Replies = list[tuple[int, Any]]
+"""Each peer's index, and its `StationToGateway` or `StationToHost`."""
+
+
+class PortServer:
+    """Times are seconds of a steady clock."""
+
+    def __init__(self, cluster: Cluster, site: Site, station: str = "") -> None:
+        self.revision_interval = RevisionInterval()
+        self.first_new = ENDLESS_ROUNDS
+        """Earlier rounds may have been saved before this port server was made. Any thread may read it."""
+        self.report_type = GatewayToStation if cluster.gateways else HostToStation
+        settings = settings_for(site, cluster.protocol)
+        history = History.played(site) if cluster.lockstep else History.begin(site)
+        self._cluster, self._round_slots = cluster, settings.round_slots
+        most = ENDLESS_ROUNDS if cluster.gateways else site.rounds or MAX_ROUNDS
+        self._rounds = min(cluster.rounds or most, most)
+        self._conductor = conductor = Succession(history, settings, cluster.lockstep)
+        self.fetch_dispatcher = conductor.fetch_dispatcher
+        self.fetch_dispatcher.recorded = not cluster.gateways
+        self.peers = Peers(cluster, history.site, station)
+        self.config = ConfigSync(history, self.peers, conductor)
+        self.clock = Clock(cluster, settings.round_slots, self.peers, conductor)
+        self.intake = Intake(self.config)
+        self.placer = Placer(len(cluster.host_addresses))
+        slots_per_s = cluster.speed * settings.round_slots / site.round_seconds
+        self._pacer = Pacer(slots_per_s, cluster.speed > 1, self.peers, self.clock, conductor)
+        self._turns = (
+            Turns(conductor, history.site.gateways, settings.round_slots) if cluster.lockstep else None
+        )
+        self._slack = Slack()
+        self._slack_slots_per_s = 0 if cluster.speed > 1 else slots_per_s
+        """Above real time the hosts wait for the station, so no wall clock sets a deadline."""
+        self._replied_s: dict[int, float] = {}
+        self._due_on: int | None = None
+        """The running clock in whose ticks revisions are due."""
+        self._met: set[int] = set()
+        self._missed = 0
+        """How many rounds the hosts had begun when it first heard them."""
+
+    @property
+    def gateways_up(self) -> int:
+        return len(self.peers.reached & self.peers.used)
+
+    @property
+    def standstill(self) -> str | None:
+        """Why no round is made, if the peers are the cause. Any thread may ask."""
+        if self._turns:
+            return None
+        if fed := self.intake.fed:
+            return fed.standstill
+        if held := self.placer.standstill:
+            return held
+        if self.clock.latest >= self._rounds * self._round_slots:
+            return "the readings have ended"
+        if not self.peers.running:
+            return (
+                f"no running {self._cluster.peer_role} reaches this station; without any, time stands still"
+            )
+        if self.clock.term is not None and self.clock.in_the_dark:
+            return "no gateway reaches this station; a station that is away may be judging the rounds"
+        return None
+
+    def set_wanted(self, wanted: Wanted) -> None:
+        """Any thread may call this. In lockstep the wall clock would decide in which round it counts."""
+        if not self._turns:
+            self._conductor.wanted = wanted
+
+    def holding(self, mesh: int) -> Holding:
+        """Any thread may ask."""
+        return self._conductor.deputies.holding(mesh)
+
+    # From the log
+
+    def follow(self, history: History, judged: int) -> None:
+        """As `Succession.follow`. Its revision 0 must be the site that the port server was made for."""
+        due = self.clock.latest // self._round_slots + LEAD_ROUNDS if self.peers.running else 0
+        self.config.follow(history, judged, due)
+        self._tell_all()
+
+    def lead(self, term: int | None, next_round: int) -> None:
+        """Conduct under `term`, or with None only listen. The log is expected to go on with `next_round`."""
+        if not self._turns:
+            self.clock.lead(term, next_round, self.revision_interval)
+            self.config.conducts = term is not None
+            self.config.stands_in = term is not None and term < len(self._cluster.stations)
+            self._tell_all()
+
+    def follow_log(self, saved: int, next_round: int, unsure: bool) -> None:
+        """If `unsure`, an absent station may hold further verdicts."""
+        if not self._turns:
+            self.clock.follow_log(saved, next_round, unsure, self.revision_interval)
+
+    def _tell_all(self) -> None:
+        self.peers.due.update(self.peers.running, self.peers.ready, self.peers.apart)
+
+    # From the peers
+
+    def receive(self, peer: int, report: GatewayToStation, now_s: float) -> bool:
+        """Returns whether it runs on this station's clock. Raises DecodeError for an impossible report."""
+        if report.log not in ("", self.revision_interval.log):
+            self.peers.due.add(peer)
+            return False
+        self._check_gateways(peer, report)
+        logged = self.config.logged.has(report.revision, report.digest)
+        if report.fed:
+            self.peers.note(peer, report, logged)
+            self.peers.due.add(peer)
+            self.config.hear(peer, report, self.revision_interval, now_s)
+            self.intake.hear(peer, report.fed)
+            if report.fed.verdicts and self.clock.term is not None:
+                self.first_new = min(self.first_new, self.clock.expected)
+            return False
+        if isinstance(report, HostToStation) and not self._turns and self._holds_back(peer, report, logged):
+            if not report.running:
+                # Placing awaits its revisions, and the saving of a last round that awaits a gateway.
+                self.peers.note(peer, report, logged)
+                self.config.hear(peer, report, self.revision_interval, now_s)
+            return False
+        if not (self._turns or self.clock.believes(peer, report, self.revision_interval)):
+            report = structs.replace(report, slot=0, running=False, told=[])  # It will get another clock.
+        if not all(
+            0 <= each.round < self._rounds and 0 <= each.slot <= self._round_slots for each in report.told
+        ):
+            raise DecodeError("an answer outside the rounds")
+        report.slot = min(report.slot, self._rounds * self._round_slots)
+        self.peers.note(peer, report, logged)
+        if self._turns and isinstance(report, HostToStation):
+            self._turns.put(*report.told, *report.outages)
+            self._turns.reach(self.peers.gateways_of[peer], report.slot)
+        else:
+            self._hear(peer, report, now_s)
+        if isinstance(report, HostToStation):
+            self._pacer.hear(peer, report, now_s)
+        return self.peers.running.get(peer) is report
+
+    def _check_gateways(self, peer: int, report: GatewayToStation) -> None:
+        if strangers := report.gateways().difference(self.peers.gateways_of[peer]):
+            if self.config.history.has(report.revision, report.digest):
+                raise DecodeError("a report on another peer's gateway")
+            # Its revision may have other gateways than any that this station knows.
+            taken = strangers.intersection(range(len(self.peers.peer_of)))
+            report.told = [answer for answer in report.told if answer.gateway not in taken]
+
+    def _holds_back(self, host: int, report: HostToStation, logged: bool) -> bool:
+        """It does if the host's readings file is not placed. The host needs the revisions to tell."""
+        # Once it hears of a restore, a host that waits will go back to the log's end.
+        undone = not report.running and report.last_loss in self.revision_interval.earlier_losses
+        unbegun = 0 if undone else -(-report.slot // self._round_slots)
+        plays = self.placer.hear(host, report.download, unbegun, logged)
+        self._follow_placing()
+        if plays or not (report.running or report.digest == self.config.history.digests[-1]):
+            return False
+        if host in self.peers.running:
+            self._forget(host)
+        elif host in self.peers.ready or host in self.peers.apart:
+            self.clock.lose(host)
+        self.peers.due.add(host)
+        return True
+
+    def _follow_placing(self) -> None:
+        site = self.config.history.site
+        placing = None if site.settings.bridge else self.placer.placing
+        site.in_log.datings = placing.file.datings if placing else ()
+        site.in_log.lacks_temperatures = bool(placing and self.placer.without_temperatures)
+        end = placing.first_round + placing.file.records if placing else site.rounds or MAX_ROUNDS
+        self._rounds = min(self._cluster.rounds or end, end)
+
+    def _hear(self, peer: int, report: GatewayToStation, now_s: float) -> None:
+        if isinstance(report, HostToStation):
+            (self.peers.held.add if report.held else self.peers.held.discard)(peer)
+            if peer not in self._met:
+                self._meet(peer, report)
+        informed = self.config.hear(peer, report, self.revision_interval, now_s)
+        if informed:
+            self.clock.hear(peer, report, self.revision_interval, now_s)
+        answered = now_s - self._replied_s.get(peer, -REPORT_S) < REPORT_S / 2
+        if not (informed and report.running and answered):
+            self._replied_s[peer] = now_s
+            self.peers.due.add(peer)
+
+    def _meet(self, host: int, report: HostToStation) -> None:
+        """Once it is judging, a further host that is not ahead shows no round that it has missed."""
+        self._met.add(host)
+        begun = -(-report.slot // self._round_slots)
+        if self.first_new == ENDLESS_ROUNDS:
+            self._missed = max(self._missed, begun)
+        elif report.slot > self.clock.latest + self._round_slots:
+            self.first_new = max(self.first_new, begun)
+
+    def peer_down(self, peer: int) -> None:
+        self._forget(peer)
+        self.placer.drop(peer)
+        self.intake.drop(peer)
+
+    def _forget(self, peer: int) -> None:
+        if not self._turns:
+            self.clock.lose(peer)
+        self.peers.drop(peer)
+        self.config.drop(peer)
+        self._pacer.drop(peer)
+        self._replied_s.pop(peer, None)
+
+    # To both
+
+    def drain(self, now_s: float) -> tuple[Replies, list[Decision]]:
+        """Call this, or `judge`, after any input, and a few times a second."""
+        decisions, replies = self.judge(now_s)
+        return replies(), decisions
+
+    def judge(self, now_s: float) -> tuple[list[Decision], Callable[[], Replies]]:
+        """The verdicts need not wait for the replies, of which 10,000 take a third of a second to make."""
+        if self._turns:
+            words, decisions = self._turns.drain()
+            self._pacer.offer(self._turns.grant)
+            return decisions, partial(self._addressed, words, StationToHost(grant=self._turns.grant))
+        self.config.heed(self.revision_interval)
+        self._pacer.mind_deadline(now_s)
+        words, decisions = self.clock.drain(self.revision_interval, now_s)
+        self._slack.follow(self.revision_interval.saved, bool(decisions), now_s)
+        self._conductor.leave_slack(round(self._slack.needed_s * self._slack_slots_per_s))
+        if decisions and self.first_new == ENDLESS_ROUNDS:
+            first = self.clock.expected if self._cluster.gateways else decisions[0].round
+            self.first_new = max(self._missed, first)
+        reply = self._reply(now_s)
+        if self._cluster.gateways:
+            self._mind_change_of_clock()
+            reply.saved, reply.sent_ms = self.revision_interval.last, int(1000 * now_s)
+            self.peers.due.update(self.intake.owed(self._conductor.wanted))
+            reply.receipt = self.intake.receipt
+            reply.wall_s = (
+                self.revision_interval.wall_s - self.intake.clock_error_s if self.intake.fed else None
+            )
+        else:
+            self._follow_placing()
+            self.peers.due.update(self.placer.owed())
+            reply = self._pacer.paced(reply, bool(decisions), now_s)
+        verdicts = [self.config.vouched(self.placer.marked(each)) for each in decisions]
+        return verdicts, partial(self._replies, words, reply)
+
+    def _replies(self, words: Words, common: StationToGateway) -> Replies:
+        replies = self._addressed(self._conductor.instruct(words), common)
+        for peer, reply in replies:
+            self._fill(peer, reply)
+        return replies
+
+    def _mind_change_of_clock(self) -> None:
+        before, self._due_on = self._due_on, self.clock.id if self.peers.running else None
+        if before not in (None, self._due_on):
+            self.config.leave_clock()
+
+    def _reply(self, now_s: float) -> StationToGateway:
+        """What every peer is told."""
+        return StationToGateway(
+            self.clock.term,
+            leads=self.config.conducts and not self.config.stands_in,
+            log=self.revision_interval.log,
+            clock=self.clock.slot_to_tell(now_s),
+            clock_id=self.clock.id,
+            names=self.clock.names(self.revision_interval),
+        )
+
+    def _addressed(self, words: Words, common: StationToGateway) -> Replies:
+        due, self.peers.due = self.peers.due, set()
+        by_peer: dict[int, Words] = {peer: [] for peer in due}
+        for word in words:
+            by_peer.setdefault(self.peers.peer_of[word[0]], []).append(word)
+        return [(peer, structs.replace(common, words=own)) for peer, own in by_peer.items()]
+
+    def _fill(self, peer: int, reply: StationToGateway) -> None:
+        self.config.fill(peer, reply, self.revision_interval)
+        if report := self.peers.last.get(peer):
+            reply.echo_ms = report.sent_ms
+        if not (report and (report.running or self._may_start(peer, report))):
+            reply.clock = None
+        if isinstance(reply, StationToHost):
+            reply.hold, reply.end = peer in self.peers.apart, self.placer.end_for(peer)
+
+    def _may_start(self, peer: int, report: GatewayToStation) -> bool:
+        """Only a station that conducts can borrow the revisions that it lacks."""
+        unknown = report.revision > self.config.history.site.revision
+        return peer in self.peers.ready and not (unknown and self.clock.term is None)

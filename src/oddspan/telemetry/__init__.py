@@ -1,1 +1,0 @@
-"""What hosts measure of their sensors' batteries, and the lives projected from that."""

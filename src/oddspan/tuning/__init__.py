@@ -1,0 +1,1 @@
+"""Baselines and thresholds, worked out from a site's own readings."""
