@@ -12,7 +12,7 @@ from harness.patches import rewritten
 from harness.soak import simulation
 from oddspan.log import node as log_node
 from oddspan.mesh.collect import reports
-from oddspan.mesh.collect.cells import Parent
+from oddspan.mesh.collect.parent import Parent
 from oddspan.mesh.gateway.contributions import Contributions
 from oddspan.mesh.gateway.trees import Aggregators
 from oddspan.mesh.mac import beacons
@@ -73,15 +73,16 @@ def dropped_subtree():
 
 def silence_means_unchanged():
     """A parent fills in a silent child's values from the round before. The counts still add up."""
-    collect, held = Parent.collect, {}
+    sweep, held = Parent.sweep, {}
 
-    def filling_in(parent, families, cargo, *more):
-        outcome = yield from collect(parent, families, cargo, *more)
-        cargo.values.update(held.get(parent, {}) | cargo.values)
-        held[parent] = dict(cargo.values)
+    def filling_in(parent, family, shift, cargo, *more):
+        outcome = yield from sweep(parent, family, shift, cargo, *more)
+        if not shift:
+            cargo.values.update(held.get(parent, {}) | cargo.values)
+            held[parent] = dict(cargo.values)
         return outcome
 
-    return patch.object(Parent, "collect", filling_in)
+    return patch.object(Parent, "sweep", filling_in)
 
 
 def always_certain():

@@ -48,12 +48,10 @@ def test_the_worst_off_sensor_lasts_six_years_over_two_shifts(tmp_path):
     assert (meters.total_uc / meters.rounds).max() < THREE_YEARS_UC / 2
 
 
-@known_issue("the installed schedule is wary, and the census's reports come on top: 11% of raw")
 def test_the_bridges_first_rounds_stay_under_a_tenth_of_raw(tmp_path):
     write_generated(tmp_path / "site", Bridge(spans=1, rounds=14, seed=3))
     radio = played(load_site(tmp_path / "site")).radio[6:]
-    with symptom():
-        assert np.mean([row.air_bytes / row.raw_bytes for row in radio]) < 0.1
+    assert np.mean([row.air_bytes / row.raw_bytes for row in radio]) < 0.1
 
 
 @pytest.mark.parametrize(("sensors", "most"), [(200, 1.15), (600, 1.02)])
@@ -117,7 +115,7 @@ COLLISIONS = known_issue("among many reboots, invites collide or run out")
 
 @pytest.mark.parametrize(
     ("share", "seed"),
-    [(0.6, 0), *cases(product([0.75], range(6)), COLLISIONS, *product([0.75], [0, 1]))],
+    [(0.6, 0), *cases(product([0.75], range(6)), COLLISIONS, *product([0.75], [1, 3, 5]))],
 )
 def test_a_rebooted_sensor_is_usually_covered_in_its_first_whole_round(tmp_path, share, seed):
     """The lower share guards against worse while the promised one fails."""

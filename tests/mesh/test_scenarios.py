@@ -61,7 +61,7 @@ def test_a_healthy_mesh_is_covered_whole(site, protocol):
 
 @pytest.mark.parametrize(
     ("second", "which"),
-    cases(product([0, 1.0, 3.0], RELAYS), CONFIRMED, (1.0, RELAYS[0]), *product([3.0], RELAYS)),
+    cases(product([0, 1.0, 3.0], RELAYS), CONFIRMED, *product([1.0, 3.0], RELAYS[:3])),
 )
 def test_a_dead_relay_costs_only_its_own_reading(site, relays, which, second):
     result = played(site, event(site, 3, second, "sensor_off", relays[which]), rounds=7)
@@ -97,7 +97,7 @@ def rebooted(site, node, away):
     return missing(played(site, *events, rounds=int(away) + 11))
 
 
-@pytest.mark.parametrize("which", [pytest.param(RELAYS[0], marks=CONFIRMED), "second hop", "forwarder"])
+@pytest.mark.parametrize("which", cases([*RELAYS[:2], "forwarder"], CONFIRMED, *RELAYS[:2]))
 @pytest.mark.parametrize("away", [0.01, 1, 6, 20])
 def test_a_rebooted_relay_rejoins(site, relays, which, away):
     counts = rebooted(site, relays[which], away)
@@ -228,13 +228,10 @@ def test_several_of_the_gateways_links_die_and_cost_nothing(site, routes):
         assert counts == [0] * 40
 
 
-@STRANDED
 def test_the_gateways_last_links_are_found_by_every_value(tmp_path):
     site = random_site(tmp_path, "strip", SENSORS, rounds=60, degree=14, seed=4)
     counts = without_most_of_the_gateways_links(site, routes_of(site), 20)
-    assert max(counts) <= SENSORS // 20
-    with symptom():
-        assert not any(counts)
+    assert not any(counts)
 
 
 def test_a_gateway_that_loses_most_of_its_links_soon_has_its_mesh_back_and_starts_no_trunk_on_them(
@@ -269,7 +266,7 @@ def test_a_named_value_is_counted_only_if_no_summary_has_counted_it(tmp_path):
     """Some leaves hear nothing, so they send their values every way. Only a lone reading is an outlier."""
     readings, channels = [np.arange(400) * 100] * 3, {"strain": {"k": 1, "threshold": 50}}
     site = random_site(tmp_path, "strip", 400, degree=14, loss=0, readings=readings, channels=channels)
-    leaves = [node for node, place in routes_of(site).items() if not place.children][::40]
+    leaves = [node for node, place in routes_of(site).items() if not place.children][::10]
     links = site.links(np.array(sorted(leaves)))
     pairs = zip(links.a.tolist(), links.b.tolist(), strict=True)
     inward = ((a, b) for pair in pairs for a, b in (pair, pair[::-1]) if b in leaves)

@@ -83,6 +83,13 @@ class Family(NamedTuple):
     def confirmation(self, attempt: int) -> int:
         return self.start + (self.cells + 1) * attempt + self.cells
 
+    @property
+    def end(self) -> int:
+        return self.confirmation(self.tries - 1) + 1
+
+    def overlaps(self, other: "Family") -> bool:
+        return self.start < other.end and other.start < self.end
+
 
 class Seat(NamedTuple):
     """A child's cells in its parent's family."""
@@ -91,10 +98,6 @@ class Seat(NamedTuple):
     family: Family
     first: int
     cells: int
-    proxied: bool = False
-    """A sibling repeats its frames if the parent lacks them."""
-    covers: tuple[int, ...] = ()
-    """The cells of those for which it does so itself."""
 
 
 class Way(NamedTuple):
@@ -102,8 +105,6 @@ class Way(NamedTuple):
     slot: int
     foreign: bool = False
     """It leads to another aggregator, from which even a copy goes by name to the gateway."""
-    proxy: bool = False
-    """It covers the sender's seat, and so may have heard that confirmed."""
 
 
 class Backup(NamedTuple):

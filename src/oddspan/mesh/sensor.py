@@ -11,10 +11,11 @@ from oddspan.mesh.census import Census, Probing
 from oddspan.mesh.collect.backups import Backups
 from oddspan.mesh.collect.cargo import Cargo, Notes, Topic
 from oddspan.mesh.collect.carrier import Carrier
-from oddspan.mesh.collect.cells import CellReceipt, Child, Parent
+from oddspan.mesh.collect.child import CellReceipt
 from oddspan.mesh.collect.fallback import Sweeper
 from oddspan.mesh.collect.lifelines import LifelineSearch
 from oddspan.mesh.collect.reports import FIRST_PLAN, UNASKED, Question
+from oddspan.mesh.collect.seats import Seats
 from oddspan.mesh.collect.trunk import call_due
 from oddspan.mesh.collect.values import Kinds
 from oddspan.mesh.config.letters import Letter
@@ -97,7 +98,6 @@ class Sensor:
         "_carrier",
         "_census",
         "_channel",
-        "_child",
         "_complained",
         "_dated",
         "_dozing_slots",
@@ -109,11 +109,11 @@ class Sensor:
         "_memory",
         "_next_plan",
         "_notes",
-        "_parent",
         "_recorder",
         "_report_round",
         "_roll_call",
         "_search",
+        "_seats",
         "_sweeper",
         "_uncalled",
         "_unheard",
@@ -140,9 +140,9 @@ class Sensor:
             SensorStateMachine(SensorState.ATTACHED),
         )
         self._channel, self._kinds, self._first_plan = channel, kinds, settings.first_plan
-        self._parent, self._child = Parent(self.link, kinds.count), Child(self.link, kinds.count)
+        self._seats = Seats(self.link, kinds)
         self._carrier = Carrier(self.link, kinds)
-        self._backups = Backups(self.link, kinds.count, self._parent, self._child)
+        self._backups = Backups(self.link, kinds.count, self._seats.parent)
         self._sweeper = Sweeper(self.link)
         self._battery, self._forwarder = (
             Reporter(node, settings, flash.meter.spent_uc, flash.news),
@@ -226,7 +226,7 @@ class Sensor:
             self._recorder.take(link.round, reading, calibration.version if calibration else 0)
             if self._recorder.orders or self._recorder.summons:
                 self._notes |= self._recorder.reply(link.node)
-                self._parent.summons = self._recorder.summons
+                self._seats.parent.summons = self._recorder.summons
             revised_uc = calibration.capacity_uc if calibration else 0
             heard = standing.state is not SensorState.LOST  # A whole mesh's notes would jam its return.
             self._battery.watch((yield (CHARGE,)))
@@ -254,34 +254,34 @@ class Sensor:
             quiet = receipt is CellReceipt.CONFIRMED and self._is_quiet(cargo)
             if quiet and not (yield from link.doze(self._dozing_slots or self._plan_doze(), last)):
                 standing.note(Outcome.REACHED)
-                self._bypassing = 0
+                self._note_bypass(False)
                 if not last:
                     yield from self._send_beacons()
             else:
-                standing.note((yield from self._collect(cargo, receipt)))
+                standing.note(outcome := (yield from self._collect(cargo, receipt)))
+                is_sure = outcome is Outcome.REACHED and (
+                    receipt is CellReceipt.CONFIRMED or not held.route.seat
+                )
+                self._seats.close(held.route, cargo, self._carrier.own_taker, is_sure)
                 self._notes = cargo.notes = cargo.notes | self._notes
                 cargo.values, cargo.reports = {}, []
                 yield from self._upkeep()
             if link.timetable.busy_slots < link.timetable.round_slots and standing.state in CONFIRMING:
-                yield from ticks.keep_time(link, held.route)
+                yield from ticks.keep_time(link, self._seats.route(held.route))
             start = link.base + link.timetable.round_slots
 
     def _use_cells(self, cargo: Cargo) -> Steps[CellReceipt]:
         route, state = self.held.route, self.standing.state
         self._carrier.open(route, cargo)
-        if route.families and state in CONFIRMING:
-            yield from self._parent.collect(
-                route.families, cargo, self._notice(), state is SensorState.RESTING
-            )
-        receipt = CellReceipt.UNCONFIRMED
-        if route.seat:
-            for_time = state is SensorState.LOST or (self._bypassing < _BYPASSING_ROUNDS and not route.role)
-            receipt = yield from self._child.report(route.seat, cargo, for_time, state is SensorState.LOST)
-            self._heed(self._child.notice)
-            if self._child.summons:
-                self._recorder.summon(self._child.summons, self.link.node)
-                self._child.summons = 0
-        if receipt is CellReceipt.CONFIRMED:
+        is_led = self._seats.seat or (self._bypassing < _BYPASSING_ROUNDS and not route.role)
+        for_time = state is SensorState.LOST or bool(is_led)
+        receipt = yield from self._seats.run(route, cargo, self._notice(), state, for_time)
+        child = self._seats.child
+        self._heed(child.notice)
+        if child.summons:
+            self._recorder.summon(child.summons, self.link.node)
+            child.summons = 0
+        if receipt is CellReceipt.CONFIRMED and child is self._seats.planned:
             self._helper = None
             self._search.end()
         if (route.families or route.role) and state is SensorState.ATTACHED:
@@ -313,11 +313,15 @@ class Sensor:
         role = route.role if state in CONFIRMING else None
         if receipt is not CellReceipt.CONFIRMED and state in PARENT_ONLY and not role:
             return Outcome.MISSED
-        refused = receipt is not CellReceipt.CONFIRMED and self._child.silent_rounds != 1
-        refused &= bool(route.seat)
+        # A parent that has only just fallen silent most likely has the cargo, and will drop the copy.
+        child = self._seats.child
+        refused = bool(route.seat and cargo) and (child.is_lacked or self._seats.planned.silent_rounds > 1)
         helps = state in TAKING or (state is SensorState.BLOCKED and not refused)
         backup = route.backup if helps else route.backup._replace(width=0)
-        taken = yield from self._backups.run(backup, route.seat, cargo, carrier.hand_over)
+        shunned = *self._seats.shunned, route.parent if refused else None
+        taken = yield from self._backups.run(backup, child, shunned, cargo, carrier.hand_over)
+        if route.seat and carrier.own_taker == route.seat.parent:
+            self._seats.note_backup(cargo)
         if role or (route.watches and state not in SCANNING):
             detours.open_round(self.link, route)
         if role or self._forwarder.receivers():  # It would else acknowledge a parcel on a beat, and drop it.
@@ -333,9 +337,7 @@ class Sensor:
             taken |= yield from self._fall_back(state in TAKING and not forsaken)
         if taken:
             self._search.note_takers(carrier.takers, self.held.fallback.ways)
-        self._bypassing = self._bypassing + 1 if taken else 0
-        if self._bypassing in _LIFELINE_ROUNDS:
-            self._notes[Topic.LIFELINES, self.link.node] = encode_neighbours(carrier.takers, self.link.node)
+        self._note_bypass(taken)
         if (role or carrier.relay.is_fed) and (outcome := (yield from self._serve_calls(role, forsaken))):
             return self._uncalled_outcome() if outcome is Outcome.NO_CALL and delivered else outcome
         if not cargo.values:
@@ -343,6 +345,14 @@ class Sensor:
         if self._misses_its_gateway(cargo):
             return Outcome.TOLD_TO_REST
         return Outcome.STUCK if taken or receipt is CellReceipt.CONFIRMED else Outcome.MISSED
+
+    def _note_bypass(self, taken: bool) -> None:
+        """`taken` is whether the backups or the fallback have carried its cargo."""
+        link, seat = self.link, self._seats.seat
+        self._bypassing = self._bypassing + 1 if taken or seat else 0
+        if self._bypassing in _LIFELINE_ROUNDS:
+            takers = [seat.parent] if seat else self._carrier.takers
+            self._notes[Topic.LIFELINES, link.node] = encode_neighbours(takers, link.node)
 
     def _uncalled_outcome(self) -> Outcome:
         """For an aggregator whose report was taken."""
@@ -369,7 +379,7 @@ class Sensor:
         """
         is_old = self.link.round >= self._complained + _CIRCLING_ROUNDS
         is_about = (Topic.TROUBLE, self.link.node) in cargo.notes
-        return is_old and is_about and self._child.silent_rounds >= _CUT_OFF_ROUNDS
+        return is_old and is_about and self._seats.planned.silent_rounds >= _CUT_OFF_ROUNDS
 
     def _misses_its_gateway(self, cargo: Cargo) -> bool:
         """The gateway's own cluster has no aggregator to send it to rest, so each of its children does.
@@ -377,7 +387,7 @@ class Sensor:
         The sign is its own value, untaken or come back. Silence alone may only be a dead link.
         """
         seat, ways = self.held.route.seat, self.held.fallback.ways
-        silent = self._child.silent_rounds >= _SILENT_GATEWAY_ROUNDS
+        silent = self._seats.planned.silent_rounds >= _SILENT_GATEWAY_ROUNDS
         unwanted = self.link.node in self._kinds.sensors(cargo.values)
         return silent and unwanted and seat is not None and Neighbour(seat.parent, 0) in ways
 
@@ -451,7 +461,7 @@ class Sensor:
         return self._carrier.unpack(messages)
 
     def _take_notes(self) -> Notes:
-        link, child, route = self.link, self._child, self.held.route
+        link, child, route = self.link, self._seats.planned, self.held.route
         notes, self._notes = self._notes, {}
         unsure = self.held.coming and self._is_adrift and not (link.round + link.node) % _UNTOLD_ROUNDS
         if (
@@ -502,7 +512,7 @@ class Sensor:
         link = self.link
         if self._invites:
             yield from self._invite()
-        elif self._is_adrift and not draw(_ADRIFT_PART, link.node, link.round):
+        elif self._is_adrift and not self._seats.is_adopted and not draw(_ADRIFT_PART, link.node, link.round):
             if not self._is_served() and (beacon := (yield from beacons.scan_in_time(link, ()))):
                 yield from self._wake(beacon)
         elif self.held.coming:
@@ -510,7 +520,7 @@ class Sensor:
 
     @property
     def _is_adrift(self) -> bool:
-        return max(self._bypassing, self._child.silent_rounds) >= _ADRIFT_ROUNDS
+        return max(self._bypassing, self._seats.planned.silent_rounds) >= _ADRIFT_ROUNDS
 
     def _open_downlink(self) -> bool:
         """Returns whether it takes part in this round's."""
@@ -551,10 +561,9 @@ class Sensor:
         """Only while it is sure of its own way, and so of the time."""
         route = self.held.route
         silent: list[Hashable] = [*self._carrier.relay.absent] if route.role else []
-        if route.families and (vacant := self._parent.vacant):
-            silent += [(family.start, cell) for family, cells in vacant.items() for cell in cells]
+        silent += [(each.start, cell) for each in route.families for cell in self._seats.parent.vacant(each)]
         lanes = self._roll_call.lanes(silent, self.held.route.backup.fading)
-        if lanes and not (self._child.silent_rounds or self._uncalled):
+        if lanes and not (self._seats.planned.silent_rounds or self._uncalled):
             for lane in range(lanes):
                 self._take_on(Invite(lane, period=1, rounds=1, spread=False, local=not route.role))
 
@@ -579,12 +588,15 @@ class Sensor:
             if self.standing.state in (SensorState.LOST, SensorState.BLIND):
                 self._woken = link.round
             self.standing.note(Outcome.BEACON)
-            self._child.silent_rounds = self._uncalled = 0
+            self._seats.planned.silent_rounds = self._uncalled = 0
         if beacon.invite:
             self._search.note_invite(beacon.sender)
         has_failed, helper = self._sweeper.has_failed, self._helper
         is_worse = helper and has_failed(beacon.sender) and not has_failed(helper)
-        if not (beacon.invite and (is_worse or self._carrier.may_have_carried(beacon.sender.node))):
+        is_below = beacon.sender.node in self._kinds.sensors(self._seats.child.sent_first)
+        if not (
+            beacon.invite and (is_worse or is_below or self._carrier.may_have_carried(beacon.sender.node))
+        ):
             self._helper = beacon.sender if beacon.invite else None
         if beacon.spread and fallback.wakes and not beacon.local:
             self._waking, self._waking_error = link.round + WAKING_ROUNDS - 1, beacon.error
@@ -629,7 +641,7 @@ class Sensor:
         """Whether it still hears from its gateway, if it is one that would."""
         route, ways = self.held.route, self.held.fallback.ways
         if route.seat and Neighbour(route.seat.parent, 0) in ways:
-            return not self._child.silent_rounds
+            return not self._seats.planned.silent_rounds
         return bool(route.role) and not self._uncalled
 
     def _mend(self, route: Route, recast: bool, plan: Question | None) -> None:
@@ -653,7 +665,7 @@ class Sensor:
             self._dated = max(route, self._dated or route, key=lambda each: each.issued)
         elif route.issued >= held.issued:
             if route.seat != held.seat:
-                self._child.move()
+                self._seats.move()
             if route.families != held.families or route.role != held.role:
                 self._roll_call.move()
             self.held.route = route
@@ -665,7 +677,8 @@ class Sensor:
     def _move(self, route: Route) -> None:
         """Take its place in a new schedule."""
         self.held.route, self.held.coming = route, None
-        self._child.move()
+        self._seats.move()
+        self._seats.parent.move()
         self._dozing_slots = None
         self._roll_call.move()
         if route.wants_census and self._report_round < self.link.round:

@@ -25,6 +25,12 @@ HELPERS_LANE: Final = 2
 
 _LEVEL_SLOTS: Final = 66
 """For the cells of a level of a cluster: four tries for a family of 15."""
+_SPARED_PART: Final = 0.3
+"""Of the backups' time goes to a second sweep of the cells, which spares them most of their loads."""
+_LATE_PART: Final = 0.6
+"""That sweep begins after this part of the cells' time. The later, the more fades are over by then."""
+_LEAST_CELL_SLOTS: Final = 120
+"""With less time the cells are played once."""
 _CELL_LEVELS: Final = 5
 """Time is allowed for so many. A deeper cluster has smaller families, or fewer tries."""
 _BACKUP_LEVEL_SLOTS: Final = 20
@@ -86,6 +92,8 @@ class Timetable:
     busy_slots: int
     """The rest of a long round is idle, but for its ticks."""
     ranks: int
+    late_sweep: int
+    """So many slots after the cells they are played again. 0 if there is no time for that."""
     backups: range
     """Its step is the length of a sweep of the backups. The cells end at its start, and the trunk begins at
     its stop."""
@@ -117,6 +125,11 @@ class Timetable:
         trunk = max(trunk, int(_TRUNK_HOPS * hop * scale))
         period, backup = max(2, int(_SWEEP_SLOTS * scale)), max(2, int(backup * scale))
         cells = max(int(cells * scale), min(cells, busy // 8), min(2 * direct, busy // 2))
+        late_sweep = 0
+        if cells >= _LEAST_CELL_SLOTS:
+            spared = int(backup * _SPARED_PART)
+            cells, backup = cells + _BACKUP_SPANS * spared, backup - spared
+            late_sweep = int(cells * _LATE_PART)
         sweep = backup if backup >= _LEAST_BACKUP_SLOTS else _BACKUP_SPANS * backup
         backups = range(cells, cells + _BACKUP_SPANS * backup, sweep)
         fallback = Sweeps(backups.stop + 2 * period + trunk - span, span, period)
@@ -129,6 +142,7 @@ class Timetable:
             round_slots=round_slots,
             busy_slots=busy,
             ranks=RING_RANKS * hops,
+            late_sweep=late_sweep,
             backups=backups,
             trunk_end=backups.stop + trunk,
             fallback=fallback,
@@ -147,6 +161,15 @@ class Timetable:
         idle = self.round_slots - self.busy_slots
         count = -(-idle // _TICK_SLOTS)
         return [self.busy_slots + idle * each // count for each in range(count)]
+
+    @property
+    def pause(self) -> range:
+        """Between the two sweeps of the cells. All planned families end by its start."""
+        return range(self.backups.start - self.late_sweep, self.late_sweep)
+
+    def is_last_sweep(self, slot: int) -> bool:
+        """Whether a family that begins then will not be played again."""
+        return not self.late_sweep or slot + self.late_sweep >= self.backups.start
 
     @property
     def backup_sweeps(self) -> range:

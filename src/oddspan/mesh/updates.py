@@ -188,10 +188,6 @@ def _write_seat(out: Writer, seat: Seat, node: int, nest: _Nest | None) -> None:
         _write_family(out, seat.family)
         out.fixed(seat.first, (seat.family.cells - 1).bit_length())
     out.number(seat.cells - 1)
-    out.flag(seat.proxied)
-    out.number(len(seat.covers))
-    for cell in seat.covers:
-        out.fixed(cell, (seat.family.cells - 1).bit_length())
 
 
 def _read_seat(source: Reader, node: int, nest: _Nest | None) -> Seat:
@@ -204,11 +200,7 @@ def _read_seat(source: Reader, node: int, nest: _Nest | None) -> Seat:
     else:
         parent, family = node + source.signed(8), _read_family(source)
         first = source.fixed((family.cells - 1).bit_length())
-    cells, proxied = source.number() + 1, source.flag()
-    covers = (
-        source.fixed((family.cells - 1).bit_length()) for _ in range(min(family.cells, source.number()))
-    )
-    return Seat(parent, family, first, cells, proxied, tuple(covers))
+    return Seat(parent, family, first, source.number() + 1)
 
 
 def _write_backup(out: Writer, backup: Backup, node: int, nest: _Nest | None) -> None:
@@ -224,9 +216,7 @@ def _write_backup(out: Writer, backup: Backup, node: int, nest: _Nest | None) ->
     for way in ways:
         out.signed(way.node - node, 8)
         out.number(way.slot, 6)
-        out.flag(way.proxy)
-        if not way.proxy:
-            out.flag(way.foreign)
+        out.flag(way.foreign)
     out.number(backup.width)
     if backup.width:
         out.number(backup.first, 6)
@@ -242,8 +232,7 @@ def _read_backup(source: Reader, node: int, nest: _Nest | None) -> Backup:
             raise DecodeError("a backup is in no cell")
         ways.append(Way(nest.parent, cells[at]))
     while len(ways) < count:
-        helper, slot, proxy = node + source.signed(8), source.number(6), source.flag()
-        ways.append(Way(helper, slot, not proxy and source.flag(), proxy))
+        ways.append(Way(node + source.signed(8), source.number(6), source.flag()))
     width = source.number()
     first, step = source.number(6) if width else 0, source.number(1) + 1 if width > 1 else 1
     return Backup(first, step, width, tuple(ways), fading)

@@ -22,7 +22,7 @@ from oddspan.protocol.settings import Settings
 from oddspan.site.excerpt import Excerpt
 from oddspan.site.model import Site
 
-FLASH_VERSION: Final = 4
+FLASH_VERSION: Final = 5
 """Raise this when the firmware can no longer boot from earlier flash. Hosts then commission afresh."""
 
 

@@ -2,6 +2,7 @@ from unittest.mock import patch
 
 import pytest
 
+from oddspan.mesh.collect.carrier import Carrier
 from oddspan.mesh.install import Kit
 
 
@@ -20,3 +21,18 @@ def firmware():
         patch.object(Kit, "boot_gateway", lambda *arguments: keep(boot_gateway(*arguments))),
     ):
         yield nodes
+
+
+@pytest.fixture
+def hops():
+    """Each hand-over that was taken: its round, its sender, and whose values it held."""
+    taken, hand_over = [], Carrier.hand_over
+
+    def watched(carrier, *arguments):
+        sensors = carrier._kinds.sensors(carrier.cargo.values)
+        if result := (yield from hand_over(carrier, *arguments)):
+            taken.append((carrier._link.round, carrier._link.node, sensors))
+        return result
+
+    with patch.object(Carrier, "hand_over", watched):
+        yield taken

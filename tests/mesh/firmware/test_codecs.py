@@ -7,7 +7,7 @@ import pytest
 
 from oddspan.errors import DecodeError
 from oddspan.mesh import census, downlink, notes
-from oddspan.mesh.collect import cargo, cells
+from oddspan.mesh.collect import cargo, cell_frames
 from oddspan.mesh.collect.cargo import Cargo, Topic
 from oddspan.mesh.collect.feeders import Reach
 from oddspan.mesh.collect.reports import Label, Question, Report
@@ -39,9 +39,9 @@ def test_an_update_decodes_as_it_was_encoded():
     route = Route(
         HEADING.schedule,
         HEADING.start,
-        Seat(710, Family(120, 7, 6), 4, 2, True, (0, 6)),
+        Seat(710, Family(120, 7, 6), 4, 2),
         (Family(30, 12, 5),),
-        Backup(40, 3, 4, (Way(699, 60), Way(701, 9, proxy=True), Way(12, 8, True))),
+        Backup(40, 3, 4, (Way(699, 60), Way(701, 9), Way(12, 8, True))),
         8,
         ROLE,
         SensorCluster(9, frozenset({3, NODE, 5999})),
@@ -147,17 +147,17 @@ def test_cargo_decodes_as_it_was_encoded():
 )
 @pytest.mark.parametrize("known", [None, {4: 100}, {4: 100, 9: -7}], ids=str)
 def test_a_cell_decodes_as_it_was_encoded(held, known):
-    assert cells.decode(cells.encode(held, {}, known, NODE, KINDS), known, NODE, KINDS)[0] == held
+    assert cell_frames.decode(cell_frames.encode(held, {}, known, NODE, KINDS), known, NODE, KINDS)[0] == held
 
 
 def test_a_leaf_s_small_change_takes_one_byte():
-    assert len(cells.encode({4: 130}, {}, {4: 100}, NODE, KINDS)) == 1
+    assert len(cell_frames.encode({4: 130}, {}, {4: 100}, NODE, KINDS)) == 1
 
 
 @pytest.mark.parametrize("held", [{4: 101}, {4: 10**6}, {4: 101, 9: 3}], ids=str)
 def test_changes_mean_nothing_to_a_parent_that_lacks_the_last_round(held):
     with pytest.raises(DecodeError):
-        cells.decode(cells.encode(held, {}, {4: 100}, NODE, KINDS), None, NODE, KINDS)
+        cell_frames.decode(cell_frames.encode(held, {}, {4: 100}, NODE, KINDS), None, NODE, KINDS)
 
 
 @pytest.mark.parametrize(
@@ -167,7 +167,7 @@ def test_changes_mean_nothing_to_a_parent_that_lacks_the_last_round(held):
         lambda body: downlink.decode(body, Neighbour(NODE, 40), ROUND),
         lambda body: Call.decode(body, NODE, ROUND),
         lambda body: cargo.decode(body, NODE, KINDS, ROUND),
-        lambda body: cells.decode(body, {4: 100, 9: -7}, NODE, KINDS),
+        lambda body: cell_frames.decode(body, {4: 100, 9: -7}, NODE, KINDS),
         lambda body: census.read_report(body, (1, 2, 3)),
         lambda body: notes.ClusterRoster.decode(body, NODE),
         notes.SeatTrouble.decode,

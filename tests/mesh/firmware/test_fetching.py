@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from harness.fetching import Scene, reasons
-from harness.known import cases, known_issue, symptom
+from harness.known import known_issue, symptom
 from harness.mesh.trunks import no_new_schedule
 from harness.scenes import event, power, routes_of, subtree, unreached, wrong_survey
 from harness.sites import edit_site, random_site, with_cells
@@ -98,16 +98,12 @@ def test_long_notes_do_not_wait_for_ever_at_a_relay_that_calls_keep_busy(tmp_pat
     assert scene.snapshots()[0].values == 300
 
 
-LATE_ORDERS = known_issue("orders lose a round at each link that fails")
-
-
-@pytest.mark.parametrize("seed", cases(range(2), LATE_ORDERS, 0))
+@pytest.mark.parametrize("seed", range(2))
 def test_a_snapshot_has_every_sensor_that_stays_covered_within_ten_minutes(tmp_path, seed):
     site = site_of(tmp_path, calm(1200, 32))
     scene = Scene(site).play({11: snapshot_of(10)}, *wrong_survey(site), seed=seed)
     away = {site.names[node] for each in scene.decisions[10:] for node in unreached(each)}
-    with symptom():
-        assert not reasons(scene.snapshots()[0]).keys() - away
+    assert not reasons(scene.snapshots()[0]).keys() - away
 
 
 def test_a_snapshot_recovers_the_unreached_and_says_why_the_rest_are_gone(tmp_path):

@@ -7,7 +7,6 @@ from itertools import combinations
 import numpy as np
 import pytest
 
-from harness.known import cases, known_issue, symptom
 from harness.scenes import event, played, unreached
 from harness.sites import random_readings, write_site
 from oddspan.mesh.collect.lifelines import LifelineSearch, pack_contacts
@@ -41,10 +40,7 @@ def test_one_dead_link_of_the_gateway_ends_one_shift_if_it_lasts(tmp_path, firmw
     assert firmware[60].shifts.latest.name[1] in (range(70, 90) if lasts else range(40))
 
 
-RELAPSE = known_issue("such a sensor loses its one way again and again, for 10 to 40 rounds")
-
-
-@pytest.mark.parametrize("seed", cases([1, 3, 5], RELAPSE, 3))
+@pytest.mark.parametrize("seed", [1, 3, 5])
 def test_sensors_that_only_one_neighbour_still_hears_are_back_within_an_hour(tmp_path, seed):
     site, links = grid(tmp_path, 34, 3, (-10, 10), 170)
     kept = {13: 21, 25: 33, 37: 42, 49: 59, 61: 66, 73: 81, 85: 93}
@@ -53,8 +49,7 @@ def test_sensors_that_only_one_neighbour_still_hears_are_back_within_an_hour(tmp
         site, *(event(site, 40, 3, "one_way_loss", a, b, 1) for a, b in cut), seed=seed
     ).decisions
     out = set.intersection(*map(unreached, decisions[160:]))
-    with symptom():
-        assert not out
+    assert not out
 
 
 def test_a_sensor_that_was_invited_in_vain_tries_every_way_and_leaves_a_lifeline_that_fails():

@@ -103,18 +103,15 @@ def test_the_death_of_half_of_a_clusters_parents_costs_only_their_own_readings(t
     assert unreached(result.decisions[-1]) == set(dead)
 
 
-def test_a_sensor_whose_parent_and_helpers_have_died_gets_a_new_way_to_its_aggregator(tmp_path, firmware):
-    site, counts = long_strip(tmp_path, 24), []
+def test_a_sensor_whose_parent_and_helpers_have_died_is_adopted_by_a_neighbour(tmp_path, firmware):
+    site = long_strip(tmp_path, 20)
     members = (routes := installed(site))[largest_cluster(routes)].cluster.members
-    ways = ({way.node for way in routes[node].backup.ways} for node in sorted(members))
-    dead = next(own for own in ways if own and not any(routes[node].role for node in own))
+    ways = {node: {way.node for way in routes[node].backup.ways} for node in sorted(members)}
+    orphan = next(node for node, own in ways.items() if own and not any(routes[each].role for each in own))
     with no_new_schedule():
-        events = power(site, dead, 5, 0, "off")
-        result = played(site, *events, on_decision=lambda _: counts.append(named(firmware)))
-    held = (firmware[node].held.route.backup.ways for node in members - dead)
-    assert not [own for own in held if own and dead >= {way.node for way in own}]
-    assert min(counts[5:9]) > min(counts[-4:]) == 0
-    assert unreached(result.decisions[-1]) == dead
+        result = played(site, *power(site, ways[orphan], 5, 0, "off"))
+    assert firmware[orphan]._seats.seat and not firmware[orphan]._carrier.takers
+    assert [unreached(each) for each in result.decisions[-4:]] == [ways[orphan]] * 4
 
 
 def test_a_schedule_that_loses_an_aggregator_while_it_is_sent_is_made_again(tmp_path, firmware):

@@ -9,7 +9,7 @@ from harness.known import known_issue, symptom
 from harness.scenes import event, played, power, schedule_of, unreached
 from harness.sites import random_site
 from oddspan.mesh import sensor
-from oddspan.mesh.collect.cells import Child
+from oddspan.mesh.collect.child import Child
 from oddspan.mesh.collect.relay import Relay
 from oddspan.mesh.gateway.absences import AbsenceTracker
 from oddspan.mesh.gateway.collector import Collector

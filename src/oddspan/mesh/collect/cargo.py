@@ -1,5 +1,6 @@
 """All that a node has to pass on towards the gateway. Each thing in it is named, so a copy does no harm."""
 
+from collections.abc import Mapping
 from enum import IntEnum
 from itertools import cycle, islice
 from typing import Final
@@ -8,12 +9,15 @@ from oddspan.detect.bits import Reader, Writer
 from oddspan.mesh.collect import values
 from oddspan.mesh.collect.reports import Report, read_report, write_report
 from oddspan.mesh.collect.values import Values
+from oddspan.mesh.routes import Family
 
 MOST_VALUES: Final = 900
 MOST_NOTE_BYTES: Final = 5500
 """A load is at most half of either. A sensor that holds more than that takes no more by the fallback."""
 _VALUE_BYTES: Final = 4
 NO_TRAIL: Final = frozenset[int]()
+PROPOSED_TRIES: Final = 3
+_NO_PROPOSALS: Final[Mapping[int, Family]] = {}
 
 
 class Topic(IntEnum):
@@ -47,7 +51,7 @@ Notes = dict[tuple[int, int], bytes]
 
 
 class Cargo:
-    __slots__ = ("call", "eager", "more", "notes", "reports", "seat", "trail", "values")
+    __slots__ = ("call", "eager", "more", "notes", "proposal", "proposals", "reports", "trail", "values")
 
     def __init__(self, held: Values, notes: Notes, reports: list[Report]) -> None:
         self.values, self.notes, self.reports = held, notes, reports
@@ -57,8 +61,10 @@ class Cargo:
         """In the same: the number of the call that it answers, as it may come long after that one's pass."""
         self.eager = False
         """In the same: its sender and all below it will listen for an early call."""
-        self.seat = 0
-        """In a message to a proxy: all of it has been sent in the seat that begins just before this slot."""
+        self.proposal: Family | None = None
+        """An orphan's, as in seats.py. It goes one hop, with its own value."""
+        self.proposals = _NO_PROPOSALS
+        """Those that have come, by sender."""
         self.trail = NO_TRAIL
         """In the fallback: the sensors at which it was stranded."""
 
@@ -117,6 +123,8 @@ class Cargo:
         self.values.update(other.values)
         self.notes.update(other.notes)
         self.trail |= other.trail
+        if other.proposals:
+            self.proposals = {**self.proposals, **other.proposals}
         for report in other.reports:
             if copies or all(report[:2] != held[:2] for held in self.reports):
                 self.reports.append(report)
@@ -172,7 +180,9 @@ def encode(cargo: Cargo, sender: int, kinds: int, number: int) -> bytes:
     out.flag(cargo.more)
     out.flag(cargo.eager)
     out.number(cargo.call)
-    out.number(cargo.seat)
+    out.number(cargo.proposal.cells if cargo.proposal else 0)
+    if cargo.proposal:
+        out.number(cargo.proposal.start, 6)
     if cargo.trail:
         out.number(len(cargo.trail))
         for node in sorted(cargo.trail):
@@ -183,7 +193,8 @@ def encode(cargo: Cargo, sender: int, kinds: int, number: int) -> bytes:
 def decode(body: bytes, sender: int, kinds: int, number: int) -> Cargo:
     cargo = read_cargo(source := Reader(body), sender, kinds, number)
     cargo.more, cargo.eager, cargo.call = source.flag(), source.flag(), source.number()
-    cargo.seat = source.number()
+    if cells := source.number():
+        cargo.proposals = {sender: Family(source.number(6), cells, PROPOSED_TRIES)}
     if source.bits_left() >= 8:
         cargo.trail = frozenset(sender + source.signed(6) for _ in range(source.number()))
     return cargo

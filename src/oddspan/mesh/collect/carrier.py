@@ -16,26 +16,28 @@ _PASSED_BITS: Final = 509
 
 
 class Carrier:
-    __slots__ = ("_kinds", "_link", "_passed", "cargo", "relay", "takers")
+    __slots__ = ("_kinds", "_link", "_passed", "cargo", "own_taker", "relay", "takers")
 
     def __init__(self, link: Link, kinds: Kinds) -> None:
         self._link, self._kinds, self.relay = link, kinds, Relay(link, kinds)
         self.takers: tuple[int, ...]
         """The neighbours to which it has handed cargo over in this round."""
+        self.own_taker: int | None
+        """The first of them to take its own value."""
         self.open(Route(), Cargo({}, {}, []))
 
     def open(self, route: Route, cargo: Cargo) -> None:
-        self.cargo, self.takers, self._passed = cargo, (), 0
+        self.cargo, self.takers, self.own_taker, self._passed = cargo, (), None, 0
         self.relay.open(route, cargo)
 
-    def hand_over(self, to: int, slot: int, tries: int, seat: int = 0) -> Steps[bool]:
-        """`seat` is as in a cargo."""
+    def hand_over(self, to: int, slot: int, tries: int) -> Steps[bool]:
         link, load = self._link, self.cargo.first_load()
         message = Cargo(load.values, load.notes, strayed(load.reports, link.node))
-        message.seat, message.trail = seat, self.cargo.trail
+        is_first = self.own_taker is None and link.node in self._kinds.sensors(load.values)
+        message.proposal, message.trail = self.cargo.proposal if is_first else None, self.cargo.trail
         outgoing = link.prepare(to, frames.CARGO, self._encode(message), [slot], tries)
         if taken := (yield from link.send(outgoing, for_time=True)):
-            self.takers = tuple({*self.takers, to})
+            self.takers, self.own_taker = tuple({*self.takers, to}), to if is_first else self.own_taker
             for sensor in self._kinds.sensors(load.values):
                 self._passed |= 1 << sensor % _PASSED_BITS
             self.cargo.remove(load)

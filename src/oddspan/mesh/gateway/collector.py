@@ -10,8 +10,8 @@ from oddspan.mesh.census import Probing
 from oddspan.mesh.collect import cargo as cargoes
 from oddspan.mesh.collect import trunk
 from oddspan.mesh.collect.cargo import Cargo, Topic
-from oddspan.mesh.collect.cells import Parent
 from oddspan.mesh.collect.feeders import Feeders, Reach
+from oddspan.mesh.collect.parent import Parent
 from oddspan.mesh.collect.reports import Question, QuestionId, Report
 from oddspan.mesh.collect.trunk import EVEN, Call, Offers, TrunkPass
 from oddspan.mesh.collect.values import Kinds
@@ -128,8 +128,7 @@ class Collector:
 
     def has_heard(self, node: int) -> bool:
         """Directly, in this round."""
-        seat = self._routes[node].seat if node in self._parent.received and node in self._routes else None
-        return (seat is not None and self._parent.has_heard(seat)) or self._link.has_heard(node)
+        return self._parent.has_heard(node) or self._link.has_heard(node)
 
     def standing_pass(self, routes: Mapping[int, Route], notice: ScheduleNotice | None) -> Steps[None]:
         link, timetable, route = self._link, self._link.timetable, routes[self._link.node]
@@ -137,7 +136,7 @@ class Collector:
         self._sweeps = route.sweeps
         self._open(route.role)
         self.questions = {name: queries for name, queries in self.questions.items() if not name[2]}
-        yield from self._parent.collect(route.families, self.cargo, notice)
+        yield from self._parent.collect(route, self.cargo, notice)
         detours.open_round(link, route)
         link.tasks += (self._offers, Probing(link)) if link.in_census else (self._offers,)
         yield from self.listen(timetable.backups.stop)

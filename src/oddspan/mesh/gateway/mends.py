@@ -1,4 +1,4 @@
-"""Mending the schedule that serves: a break in the trunk, a dead aggregator, or dead backups.
+"""Mending the schedule that serves: a break in the trunk, or a dead aggregator.
 
 A *mend* is a new route for one sensor, which uses it as soon as it comes. Mends arrive in any order, and some
 may take very long. So no mend of the trunk relies on another that has no receipt:
@@ -41,8 +41,6 @@ _PATIENT_ROUNDS: Final = 11
 """Unless one sensor in so many has gone within so many rounds, it waits this long. Most only reboot."""
 _WITNESS_PART: Final = 2
 """One member in so many must have. With fewer, the aggregator may hold their values and only be cut off."""
-_STRANDED_ROUNDS: Final = 4
-"""A sensor gets a new way in the backups once all of its own have been missing for so long."""
 
 
 class Mends:
@@ -60,8 +58,6 @@ class Mends:
         """The roles that wait for the receipts from their new ways."""
         self._issued: dict[int, int] = {}
         """The round of each one's last mend."""
-        self._led: dict[int, int] = {}
-        """From which round each aggregator's members may get new ways again."""
         self._superseded = False
         """The mesh runs on a later schedule, which the gateway has lost. Nobody would take a mend."""
         self.count = 0
@@ -90,7 +86,6 @@ class Mends:
         for node in dead:
             self._replace(node, sound, absent)
         self._advance(absent)
-        self._mend_ways(absent)
         self._guard(absent, traffic)
 
     def note_receipts(self, receipts: Mapping[int, bytes]) -> None:
@@ -288,22 +283,3 @@ class Mends:
                 self._recast(way)
                 self.count += 1
                 return
-
-    def _mend_ways(self, absent: Mapping[int, int]) -> None:
-        """Those of the cluster in which most sensors have lost all of theirs."""
-        shifts, routes = self._shifts, self._routes
-        gone = {node for node, since in absent.items() if self._round - since >= _STRANDED_ROUNDS}
-        if not gone or shifts.notice:
-            return
-        counts = {
-            node: len(heirs.stranded(routes, cluster.members - absent.keys(), gone))
-            for node, route in routes.items()
-            if (cluster := route.cluster) and node not in absent and node in shifts.graph.positions
-            if self._round >= self._led.get(node, 0)
-        }
-        if any(counts.values()):
-            worst = max(counts, key=counts.__getitem__)
-            self._led[worst] = self._round + _SETTLING_ROUNDS
-            succession = heirs.ClusterRepair(shifts.graph, shifts.tries, routes, worst, absent)
-            for node, route in succession.ways_to(worst).items():
-                self._issue(node, route)

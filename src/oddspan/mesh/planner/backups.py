@@ -7,14 +7,14 @@ from typing import Final
 import numpy as np
 
 from oddspan.mesh.collect.backups import OPEN_SWEEPS
-from oddspan.mesh.planner import proxies, trunk
+from oddspan.mesh.planner import trunk
 from oddspan.mesh.planner.cells import windows
 from oddspan.mesh.planner.clusters import Forest
 from oddspan.mesh.planner.graph import Floats
 from oddspan.mesh.routes import Backup, Seat, Way
 from oddspan.protocol.radio import IDLE_LISTEN_UC
 
-_HELPERS: Final = 2
+_HELPERS: Final = 3
 _ASIDE: Final = 0.7, 0.15, 0.03, 0.03
 """The part of a seat's failures that goes to each of its helpers."""
 _WORST_TRIES: Final = 6
@@ -29,10 +29,10 @@ _SPARED_EXCESS: Final = -3.0
 """From this price on, a helper's wear counts."""
 _RESTING_PART: Final = 40
 """The dearest sensor in so many, if it has no children, helps only those that have no other helper."""
-_LEAST_FAILING: Final = 0.005
-"""Links and parents die."""
-_PROXIED_PART: Final = 0.3
-"""Of its failures are left to a seat that has a proxy."""
+_LEAST_FAILING: Final = 0.002
+"""Links and parents die, and an orphan is adopted only after two rounds."""
+_LASTING_PART: Final = 0.2
+"""Of a seat's failures outlast both sweeps of the cells."""
 _DOUBTED_FAILING: Final = 0.15
 _CELL_LOADS: Final = 0.55
 """Senders share a cell until so many loads are expected in it. Fewer would collide less, and listen more."""
@@ -61,17 +61,13 @@ def choose(
     """By position: the backups, and what their cells cost in a round. `tries` are from child to parent.
 
     A seat's retries do not help where links are `fading`. Those that are `doubted` fail whatever their tries.
-    The `seats` get their proxies. `tree` gives the parents on the trunk.
+    `tree` gives the parents on the trunk.
     """
     graph, parents = forest.graph, forest.parents()
     passing, upward = np.ones(graph.size), parents[graph.tails] == graph.heads
     passing[graph.tails[upward]] = 1 / tries[upward]
-    failing = _LEAST_FAILING + (1 - passing if fading else (1 - passing**0.5) ** 2)
+    failing = _LEAST_FAILING + _LASTING_PART * (1 - passing if fading else (1 - passing**0.5) ** 2)
     helpers = _helpers(forest, tries, roots, {} if doubted else tree, rng)
-    appointed = proxies.appoint(forest, seats, tries, rng)
-    for node, proxy in appointed.items():
-        failing[node] *= _PROXIED_PART
-        helpers[node] = list(dict.fromkeys((proxy, *helpers.get(node, ()))))
     excess = forest.excess()
     spared = excess > np.sort(excess)[-1 - graph.size // _RESTING_PART]
     spared[parents[parents >= 0]] = False
@@ -95,13 +91,11 @@ def choose(
                 graph.addresses[each],
                 slots[node, each],
                 home[each] != home[node],
-                each == appointed.get(node),
             )
             for each in above
         )
         backups[node] = backups[node]._replace(ways=tuple(ways))
-    sweeps = len(graph.timetable.backup_sweeps) if fading else OPEN_SWEEPS
-    return backups, IDLE_LISTEN_UC * sweeps * np.array([each.width for each in backups], float)
+    return backups, IDLE_LISTEN_UC * OPEN_SWEEPS * np.array([each.width for each in backups], float)
 
 
 def _cells(

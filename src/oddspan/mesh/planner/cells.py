@@ -5,7 +5,7 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from oddspan.mesh.collect.cells import CELL_VALUES, MOST_CELLS
+from oddspan.mesh.collect.cell_frames import CELL_VALUES, MOST_CELLS
 from oddspan.mesh.planner.clusters import FAMILY_CELLS, Forest
 from oddspan.mesh.planner.trunk import depths
 from oddspan.mesh.routes import Family, Seat
@@ -58,7 +58,7 @@ def seat(forest: Forest, rng: np.random.Generator) -> tuple[dict[int, tuple[Fami
         ]
         width[parent] = len(own) + sum(cells[each] for each in children)
     families, seats = dict[int, tuple[Family, ...]](), {}
-    for parent, (start, tries) in windows(forest, width, graph.timetable.backups.start, _TRIES, rng).items():
+    for parent, (start, tries) in windows(forest, width, graph.timetable.pause.start, _TRIES, rng).items():
         for group in groups[parent]:
             family, first = Family(start, sum(cells[each] for each in group), tries), 0
             for child in group:
@@ -66,5 +66,5 @@ def seat(forest: Forest, rng: np.random.Generator) -> tuple[dict[int, tuple[Fami
                     Seat(graph.addresses[parent], family, first, cells[child]),
                     first + cells[child],
                 )
-            families[parent], start = (*families.get(parent, ()), family), family.confirmation(tries - 1) + 1
+            families[parent], start = (*families.get(parent, ()), family), family.end
     return families, seats

@@ -77,10 +77,7 @@ def _reseated(route: Route, seat: Seat, parent: int, is_gateway: bool) -> Route:
 
 
 def _fits(family: Family, others: Collection[Family]) -> bool:
-    def end(each: Family) -> int:
-        return each.confirmation(each.tries - 1)
-
-    return all(each == family or end(each) < family.start or end(family) < each.start for each in others)
+    return all(each == family or not each.overlaps(family) for each in others)
 
 
 def _leads_home(graph: Graph, routes: dict[int, Route]) -> bool:

@@ -1,4 +1,4 @@
-"""Leading a cluster's values past its dead, to its aggregator or to the *heir* of a dead one.
+"""Leading a cluster's values past its dead, to the *heir* of its aggregator.
 
 The seats below a dead parent's children still work, so only those *orphans* need new ways. They get them in
 the backups, which come after the cells. That takes a tenth of the mends that new seats would, and each way
@@ -26,14 +26,14 @@ _CELL_SLOTS: Final = 3
 """A frame, and its receiver's stay."""
 
 
-def stranded(routes: Mapping[int, Route], members: Collection[int], gone: Container[int]) -> list[int]:
+def _stranded(routes: Mapping[int, Route], members: Collection[int], gone: Container[int]) -> list[int]:
     """Those of them that are left with no living neighbour to send to in the backups."""
     ways = ((node, routes[node].backup.ways) for node in members if node in routes and node not in gone)
     return sorted(node for node, own in ways if own and all(way.node in gone for way in own))
 
 
 class ClusterRepair:
-    """For the cluster of one aggregator, living or dead."""
+    """For the cluster of one dead aggregator."""
 
     def __init__(
         self, graph: Graph, tries: Floats, routes: Mapping[int, Route], head: int, absent: Collection[int]
@@ -42,10 +42,9 @@ class ClusterRepair:
         cluster = routes[head].cluster
         assert cluster
         members = sorted(cluster.members & routes.keys() & graph.positions.keys())
-        self._orphans = set(stranded(routes, members, absent))
-        if head in absent:
-            seats = ((node, routes[node].seat) for node in members)
-            self._orphans |= {node for node, seat in seats if not seat or seat.parent == head}
+        self._orphans = set(_stranded(routes, members, absent))
+        seats = ((node, routes[node].seat) for node in members)
+        self._orphans |= {node for node, seat in seats if not seat or seat.parent == head}
         self._orphans = {node for node in self._orphans if node == head or node not in absent}
         able = np.isin(graph.nodes, [node for node in routes if node == head or not routes[node].cluster])
         able &= ~np.isin(graph.nodes, [*absent, graph.addresses[graph.root]])
@@ -66,24 +65,20 @@ class ClusterRepair:
 
     def ways_to(self, aggregator: int) -> dict[int, Route]:
         """The routes that change, but for their roles. A dead aggregator that returns is one more orphan."""
-        graph, routes, head, changed = self._graph, self._routes, self._head, {}
+        graph, routes, head, changed = self._graph, self._routes, self._head, dict[int, Route]()
         hops, before = graph.search(self._hops, graph.positions[aggregator])
-        if aggregator != head:
-            heir = replace(routes[aggregator], seat=None, cluster=routes[head].cluster)
-            changed[aggregator] = replace(heir, backup=heir.backup._replace(ways=()))
-            changed[head] = replace(routes[head], cluster=None)
+        heir = replace(routes[aggregator], seat=None, cluster=routes[head].cluster)
+        changed[aggregator] = replace(heir, backup=heir.backup._replace(ways=()))
+        changed[head] = replace(routes[head], cluster=None)
         near = (at for node in self._orphans if hops[at := graph.positions[node]] < _MOST_HOPS)
         for at in sorted({at for orphan in near for at in graph.path(before, orphan)[:-1]}):
             node, to = graph.addresses[at], graph.addresses[before[at]]
             sender, listener = changed.get(node, routes[node]), changed.get(to, routes[to])
-            if _first_way(sender) != to or aggregator != head:
-                cells = _widened(listener.backup, int(graph.timetable.backups.step / (1 + hops[at] / 3)))
-                changed[to] = replace(listener, backup=cells)
-                changed[node] = replace(
-                    sender, backup=sender.backup._replace(ways=(Way(to, cells.cells[-1]),))
-                )
-                if aggregator != head and sender.parent == head:
-                    changed[node] = replace(changed[node], seat=None)
+            cells = _widened(listener.backup, int(graph.timetable.backups.step / (1 + hops[at] / 3)))
+            changed[to] = replace(listener, backup=cells)
+            changed[node] = replace(sender, backup=sender.backup._replace(ways=(Way(to, cells.cells[-1]),)))
+            if sender.parent == head:
+                changed[node] = replace(changed[node], seat=None)
         return changed
 
 
