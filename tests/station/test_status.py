@@ -1,3 +1,4 @@
+import itertools
 from types import SimpleNamespace
 
 import pytest
@@ -58,3 +59,17 @@ def test_damage_and_threads_that_hang_are_stalls(disk_s, port_server_s, damage, 
     replica_node.set_fit = lambda fit: setattr(replica_node, "fit", fit)
     backend.set_fit(True)
     assert (list(backend.status().stalls), backend.status().saving, replica_node.fit) == (stalls, saving, fit)
+
+
+@pytest.mark.parametrize("earlier", [[], [3]], ids=["a first start", "a restart"])
+@pytest.mark.parametrize("reads", [0, 1, 2])
+def test_a_station_knows_a_restart_whenever_the_note_of_this_start_is_saved(earlier, reads):
+    """Else the webhook is told that an outage is over which never was."""
+    read = itertools.count()
+    reader = SimpleNamespace(
+        note=lambda _: SimpleNamespace(number=7) if next(read) >= reads else None,
+        notes_named=lambda _: [*earlier, 7] if next(read) >= reads else earlier,
+    )
+    node = SimpleNamespace(status=ReplicaStatus("a"), reader=reader)
+    pair = SimpleNamespace(replica_node=node, revisions=SimpleNamespace(), opening="opening-a-1")
+    assert StationBackend(pair, SimpleNamespace()).has_run_before() == bool(earlier)

@@ -74,7 +74,7 @@ class StationBackend:
     def __init__(
         self,
         pair: ReplicaThread,
-        port_server: PortThread,
+        port_thread: PortThread,
         troubles: Callable[[], list[str]] = list,
         clocks: PeerClocks | None = None,
         deposit_exchange: DepositExchange | None = None,
@@ -83,11 +83,11 @@ class StationBackend:
         self._troubles = troubles
         self._deposit_exchange = deposit_exchange or DepositExchange(())
         self._clocks = clocks or PeerClocks(())
-        self._clocks.shown_error_s = lambda: port_server.clock_error_s()
+        self._clocks.shown_error_s = lambda: port_thread.clock_error_s()
         pair.revisions.clock_error_s = self._clocks.error_s
         self._pair = pair
         self._replica_node = pair.replica_node
-        self._port_server = port_server
+        self._port_thread = port_thread
 
     @property
     def site(self) -> Site:
@@ -114,14 +114,14 @@ class StationBackend:
     def status(self) -> Status:
         status = self._replica_node.status
         hung = "its disk does not answer" if self._pair.busy_s > HUNG_S else None
-        standstill = self._port_server_hung or self._port_server.port_server.standstill
+        standstill = self._port_thread_hung or self._port_thread.port_server.standstill
         stalls: dict[Part, str | None] = {
             "log": hung or (status.reason if status.stalled else status.damage),
             "rounds": standstill,
         }
         if len(troubles := self._troubles()) > MOST_TROUBLES:
             troubles[MOST_TROUBLES:] = [f"{len(troubles) - MOST_TROUBLES:,} more peers are refused"]
-        of_feed = fed.warning if (fed := self._port_server.port_server.intake.fed) else None
+        of_feed = fed.warning if (fed := self._port_thread.port_server.intake.fed) else None
         return Status(
             name=status.name,
             leader=status.leader,
@@ -141,31 +141,31 @@ class StationBackend:
         )
 
     def set_wanted(self, wanted: Wanted) -> None:
-        self._port_server.port_server.set_wanted(wanted)
+        self._port_thread.port_server.set_wanted(wanted)
 
     @property
     def recorded(self) -> bool:
-        return self._port_server.port_server.fetch_dispatcher.recorded
+        return self._port_thread.port_server.fetch_dispatcher.recorded
 
     def offers(self) -> list[Fetched] | None:
-        fetch_dispatcher = self._port_server.port_server.fetch_dispatcher
+        fetch_dispatcher = self._port_thread.port_server.fetch_dispatcher
         return None if fetch_dispatcher.lockstep else [*fetch_dispatcher.offers.values()]
 
     def set_wants(self, wants: dict[int, Wants]) -> None:
-        self._port_server.port_server.fetch_dispatcher.wants = wants
+        self._port_thread.port_server.fetch_dispatcher.wants = wants
 
     def set_fit(self, fit: bool) -> None:
-        self._replica_node.set_fit(fit and not self._port_server_hung)
+        self._replica_node.set_fit(fit and not self._port_thread_hung)
 
     @property
     def _port_server_hung(self) -> str | None:
-        late = self._port_server.busy_s > max(HUNG_S, self.site.round_seconds)
+        late = self._port_thread.busy_s > max(HUNG_S, self.site.round_seconds)
         return "judging one round is taking longer than a round" if late else None
 
     def start_time(self) -> datetime:
         if identity := self._replica_node.status.identity:
             return identity.start_time
-        if not (queue := self._port_server.unqueued.queue):
+        if not (queue := self._port_thread.unqueued.queue):
             raise Unavailable("this station holds no log")
         return datetime.now(UTC) - timedelta(seconds=queue.frontier.rounds * self.site.round_seconds)
 
@@ -190,37 +190,38 @@ class StationBackend:
         return self._replica_node.reader.late(first, limit)
 
     def borrowed(self, seal: bytes) -> History | None:
-        return self._port_server.port_server.config.borrowed.get(seal)
+        return self._port_thread.port_server.config.borrowed.get(seal)
 
     def recounts(self) -> int:
-        queue = self._port_server.unqueued.queue
+        queue = self._port_thread.unqueued.queue
         return queue.recounts if queue else self._replica_node.status.recounts
 
     @property
     def _pending_count(self) -> int:
-        queue = self._port_server.unqueued.queue
+        queue = self._port_thread.unqueued.queue
         return len(queue.drafts) if queue else self._replica_node.status.pending
 
     def first_unsaved(self) -> int:
-        return 0 if self._pair.caught_up else self._port_server.port_server.first_new
+        return 0 if self._pair.caught_up else self._port_thread.port_server.first_new
 
     async def pending(self, limit: int, first: int = 0) -> Sequence[Decision]:
         if not self._pending_count:
             return []
         first = max(first, self._replica_node.status.rounds)
         return await asyncio.to_thread(
-            self._replica_node.pending, first, limit, self._port_server.unqueued.queue
+            self._replica_node.pending, first, limit, self._port_thread.unqueued.queue
         )
 
     async def pending_late(self, limit: int, first: int) -> Sequence[LateVerdict | None]:
         late = await asyncio.to_thread(
-            self._replica_node.pending_late, first, limit, self._port_server.unqueued.queue
+            self._replica_node.pending_late, first, limit, self._port_thread.unqueued.queue
         )
         return [LateVerdict(rounds, verdict) if verdict else None for rounds, verdict in late]
 
     def has_run_before(self) -> bool:
-        name, has_own = self._replica_node.status.name, bool(self.note(self._pair.opening))
-        return len(self.notes_named(f"{OPENING}{name}-")) > has_own
+        starts = self.notes_named(f"{OPENING}{self._replica_node.status.name}-")
+        own = self.note(self._pair.opening)  # Read second, as it may be saved between the two reads.
+        return any(not own or each != own.number for each in starts)
 
     async def submit(self, note: bytes, bar: str | None = None) -> None:
         await self.submit_as(hashlib.sha256(note).hexdigest(), note, bar)
@@ -251,7 +252,7 @@ class StationBackend:
         return self._clocks.error_s()
 
     def health(self) -> Sequence[HostHealth]:
-        return list(self._port_server.port_server.peers.health.values())
+        return list(self._port_thread.port_server.peers.health.values())
 
     async def holdings(self, meshes: Sequence[int]) -> dict[int, Holding]:
         return await self._deposit_exchange.holdings(meshes)
