@@ -158,7 +158,7 @@ class StationBackend:
         self._replica_node.set_fit(fit and not self._port_thread_hung)
 
     @property
-    def _port_server_hung(self) -> str | None:
+    def _port_thread_hung(self) -> str | None:
         late = self._port_thread.busy_s > max(HUNG_S, self.site.round_seconds)
         return "judging one round is taking longer than a round" if late else None
 
