@@ -1,8 +1,5 @@
 # Retrying later, confirming by the echo, and adopting orphans
 
-**This is not in the product yet.** It is [a patch](patches/cells-retry-later-and-adopt.patch) on the mesh of 0d49d845, with its tests and its part of the manual.
-[The tests](#why-it-is-still-a-patch) say why.
-
 Figures are from single runs. *Quick* runs come from a script outside the project, which uses the ledger's accounts and hands out a measured schedule for nothing.
 A *quick day* has eight such schedules in 127 rounds. `traffic` and `fades` here are one arm, about 3,200 sensors, of `steel` with lorries and of `steel` with fades of 3 s.
 About 50 µC of the 20 worst is noise. [The scores](mesh-scores.md) have whole runs.
@@ -32,7 +29,7 @@ On `shallow`, first tries alone are 11.7% of raw, and the trunk and the downlink
 
 Proxies are gone, and so are the gateway's mends of dead backups. The second sweep takes its time from the backups, so the trunk begins when it did.
 
-Each row leaves one rule out, by the patch's `benchmarks/alternatives/cell_rules.py`, in 41 rounds of one quick shift. Cells are the share of raw, and the 20 worst's µC in that shift.
+Each row leaves one rule out, by `benchmarks/alternatives/cell_rules.py`, in 41 rounds of one quick shift. Cells are the share of raw, and the 20 worst's µC in that shift.
 
 | | `shallow` | `fades` |
 |---|---|---|
@@ -83,7 +80,7 @@ When 12 parents of a strip of 500 die one after another, eight runs lose 57 read
 - **Real runs on calm days lose more readings** on three of four seeds, such as 0.00027 against 0.00016 on `shallow`. I did not trace those.
 - **The source grows by 470 lines,** although two ways of recovery go.
 
-## Why it is still a patch
+## What it did to the fault tests
 Any change to the cells draws all measured schedules anew, and tests that play one seed then change their results both ways. The patch unmarks eight known issues whose tests now pass,
 and moves the marks of others to the seeds that fail. These unmarked tests fail with it. The counts are failures on ten other seeds.
 
@@ -100,4 +97,6 @@ and moves the marks of others to the seeds that fail. These unmarked tests fail 
 Most of the mesh's tests ran one line of `gateway.py` earlier, so the marks need one more run. The lossy chain's test of coverage failed there too, while it was still marked.
 The soak's tests pass. The soak on fresh seeds, and the promise check, have not been run to their ends.
 
-The patch raises `FLASH_VERSION`, since the old routes do not fit the new timetable. So hosts commission their nodes afresh, which loses the histories in their flash.
+## The upgrade
+The old routes do not fit the new timetable, so `FLASH_VERSION` rose. Hosts used to answer that by installing every node afresh, which lost the histories, the learned lines and the spent charge in flash.
+They now replace only the routes: `mesh/upgrade.py` copies the other fields by their places, unread, since the old routes no longer decode. Link estimates are not kept, as a new schedule begins with a census anyway.

@@ -188,10 +188,10 @@ Three rows are worse, and none was traced. `shallow` sends more, and its worst-o
 `traffic` 4101 lacks 1,855 sensors in one round of its warm-up. `storms-2` has no `incomplete` round in its storms any more, where it had three,
 but six running just after the jammed zone has passed a gateway, where it had one.
 
-## With the patch for the cells
+## With the second sweep
 
 These are short runs: 840 rounds of `traffic`, and 600 of the others. Each verdict was checked, and none was wrong. A cell is coverage, share of raw, the worst-off sensor's years and the rounds that were not exact.
-The second column has both the trunk of 0d49d845 and [the cells' patch](mesh-cells.md), which is not in the product. Short runs understate life.
+The second column has both the trunk of 0d49d845 and [the second sweep of the cells](mesh-cells.md). Short runs understate life.
 
 | site, seed | 1ce651b1 | with both |
 |---|---|---|

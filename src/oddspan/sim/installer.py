@@ -1,7 +1,7 @@
 """The real firmware for a medium. Apart from world.py, as it brings in the routing and SciPy."""
 
 import hashlib
-from collections.abc import Set
+from collections.abc import Mapping, Set
 from functools import cached_property
 from typing import Final
 
@@ -15,6 +15,7 @@ from oddspan.mesh.planner.graph import HUB_LINKS
 from oddspan.mesh.planner.trunk import Traffic
 from oddspan.mesh.planner.wear import SHIFT_ROUNDS
 from oddspan.mesh.surveys import Surveys
+from oddspan.mesh.upgrade import upgraded
 from oddspan.protocol.health import hops_and_parents
 from oddspan.protocol.life import MOST_HOPS
 from oddspan.protocol.radio import Firmware
@@ -23,7 +24,10 @@ from oddspan.site.excerpt import Excerpt
 from oddspan.site.model import Site
 
 FLASH_VERSION: Final = 5
-"""Raise this when the firmware can no longer boot from earlier flash. Hosts then commission afresh."""
+"""Raise this when the firmware can no longer boot from earlier flash. Hosts then install new routes, and
+keep the rest as in mesh/upgrade.py."""
+LASTING_VERSION: Final = 4
+"""The first whose flash has its lasting fields where they are today."""
 
 
 class Installer:
@@ -77,6 +81,14 @@ class Installer:
         for row in self.homes:
             flash |= self._firmware.commission(self._config, row, only)
         return {node: flash.get(node, b"") for node in self._addresses if only is None or node in only}
+
+    def recommission(self, former: Mapping[int, bytes]) -> dict[int, bytes]:
+        """New routes for all. Each node keeps the records in its `former` flash."""
+        fresh, kept = self.commission(), () if self._raw else former
+        return {
+            node: upgraded(former[node], each, node in self._row) if node in kept else each
+            for node, each in fresh.items()
+        }
 
     def announce(self) -> None:
         """Tell the running gateways that its revision is in force."""

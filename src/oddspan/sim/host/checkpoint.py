@@ -84,6 +84,13 @@ class Checkpoint(Struct, frozen=True):
         same = self.flash_version == installer.FLASH_VERSION and self.survey in (b"", survey)
         return self.flash if same and self.flash.keys() == set(nodes) else None
 
+    @property
+    def lasting_flash(self) -> dict[int, bytes]:
+        """For new firmware to take the nodes' records from."""
+        return (
+            self.flash if installer.LASTING_VERSION <= self.flash_version <= installer.FLASH_VERSION else {}
+        )
+
     def restore(self, world: World) -> None:
         """Its meters. A sensor that the checkpoint lacks has a full battery."""
         meters, sensors = world.meters, world.nodes[: len(world.meters.radio)]

@@ -138,13 +138,14 @@ class PacedHost(Host):
         self._enter(share := Share(site, self._staging))
         flash = usable.flash_for(share.world.nodes, share.installer.fingerprint) if usable else None
         self._recommissioned = current is not None and flash is None
-        self._world = share.with_flash(flash or share.installer.commission())
-        self._marks.held = list(usable.marks) if usable and flash else []
+        former = usable.lasting_flash if usable else {}
+        self._world = share.with_flash(flash or share.installer.recommission(former))
+        self._marks.held = list(usable.marks) if usable and (flash or former) else []
         self._around, self._latest, self._changes = dict(share.around), share, list[WorldChange]()
         self._saved_slot = current.slot if current else 0
         if checkpoint:
             checkpoint.restore(self._world)
-        if checkpoint and checkpoint.record and flash:
+        if checkpoint and checkpoint.record and (flash or former.keys() == set(share.world.nodes)):
             self._gauge.record.load(checkpoint.record)
 
     def _enter(self, share: Share) -> None:
@@ -399,7 +400,7 @@ class PacedHost(Host):
     async def _start(self, slot: int) -> None:
         started_s, world = time.monotonic(), self._world
         if self._recommissioned:
-            log.warning("the survey or the firmware has changed; commissioning every node afresh")
+            log.warning("the survey or the firmware has changed; giving every node new routes")
         self._recommissioned = False
         self._note_unknown_names()
         start = max((reply.start for reply in self._client.replies.values()), default=0)
