@@ -11,11 +11,13 @@ from collections.abc import Generator, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from itertools import cycle
 from pathlib import Path
-from typing import Any, Final, TypeVar
+from tempfile import TemporaryDirectory
+from typing import TYPE_CHECKING, Any, Final, TypeVar
 
 import httpx
 import msgspec
 
+from oddspan.api.archive import ArchiveQuery
 from oddspan.api.exceedances import Exceedance
 from oddspan.api.fetched import Asked
 from oddspan.api.headers import STALE
@@ -41,6 +43,9 @@ from oddspan.api.times import iso
 from oddspan.api.trends import with_histograms
 from oddspan.errors import UserError
 from oddspan.net.outbound import UNUSABLE, route_to
+
+if TYPE_CHECKING:
+    import polars as pl
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -232,6 +237,19 @@ class StationSource:
                 found += map(bytes, page)
                 query["until"] = decode(found[-1], Exceedance).time
         return found
+
+    def archive(self, query: ArchiveQuery) -> Iterator["pl.DataFrame"]:
+        """It waits for a station that is still filing it, as after a restore."""
+        from oddspan.archive.query import read_answer
+
+        patient, url = StationSource(self._url, self._token, _FILING_S), f"{self._url}/api/archive"
+        with self._reading() as client, TemporaryDirectory(prefix="oddspan-archive-") as scratch:
+            patient._page(client, "archive", msgspec.Raw, **dict.fromkeys(("since", "until"), iso(0)))
+            with client.stream("GET", url, params=query.parameters | {"format": "csv"}) as response:
+                _require_success(response, self._url)
+                with (path := Path(scratch, "answer.csv")).open("wb") as out:
+                    out.writelines(response.iter_bytes())
+            yield from read_answer(path, query)
 
     def revisions(self) -> Iterator[bytes]:
         with self._reading() as client:

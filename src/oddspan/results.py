@@ -11,6 +11,7 @@ from itertools import islice, takewhile
 from pathlib import Path
 from typing import TYPE_CHECKING, Final, Literal
 
+from oddspan.api.archive import ArchiveQuery, Form
 from oddspan.api.exceedances import Exceedance
 from oddspan.api.fetched import FetchedHistory, Snapshot
 from oddspan.api.intervals import seconds
@@ -83,7 +84,7 @@ class Results:
 
         That is a `range`, unless the log's times go back and so leave gaps in it.
         """
-        since_ms, until_ms = _span_ms(start, end)
+        since_ms, until_ms = span_ms(start, end)
         if isinstance(self._source, StationSource):
             self._source.catch_up()
         within = self._existing(range(max(first, 0), sys.maxsize if last is None else last + 1))
@@ -187,7 +188,7 @@ class Results:
 
     def exceedances(self, start: When | None = None, end: When | None = None) -> list[Exceedance]:
         """Each time that readings passed a limit, in order. One with a part in the period is given whole."""
-        since_ms, until_ms = _span_ms(start, end)
+        since_ms, until_ms = span_ms(start, end)
         if (bodies := self._source.exceedances(since_ms, until_ms)) is not None:
             found: Iterable[Exceedance] = (decode(body, Exceedance) for body in bodies)
         else:
@@ -198,6 +199,28 @@ class Results:
             return first_ms < until_ms and since_ms <= last_ms
 
         return list(filter(is_within, found))[::-1]
+
+    def archive(
+        self,
+        sensors: str | Iterable[str] = (),
+        *,
+        channel: str | None = None,
+        start: When | None = None,
+        end: When | None = None,
+        interval: str = "4h",
+        form: Form = "long",
+        compensated: bool = False,
+    ) -> "pl.DataFrame":
+        """The medians of these sensors, of a channel, or of all, with times within limits as in `select`."""
+        import polars as pl
+
+        names = (sensors,) if isinstance(sensors, str) else tuple(sensors)
+        query = ArchiveQuery(names, channel, *span_ms(start, end), interval, form, compensated)
+        return pl.concat(self.archive_parts(query))
+
+    def archive_parts(self, query: ArchiveQuery) -> Iterator["pl.DataFrame"]:
+        """As `archive`, for more than memory holds."""
+        return self._source.archive(query)
 
     def revisions(self, rounds: Rounds | None = None) -> list[Revision]:
         """The site's revisions, by number. With `rounds`, only those under which that stretch was judged.
@@ -232,8 +255,14 @@ class Results:
         """What a station says of itself now. None for any other source."""
         return self._source.status() if isinstance(self._source, StationSource) else None
 
-    def frame(self, table: tables.Table = "flags", rounds: Rounds | None = None) -> "pl.DataFrame":
+    def frame(
+        self, table: tables.Table | Literal["archive"] = "flags", rounds: Rounds | None = None
+    ) -> "pl.DataFrame":
         """One of the tables of `oddspan export`."""
+        if table == "archive":
+            first, last = (None, None) if rounds is None else self._times_of(rounds)
+            found = self.archive(start=first, end=last)
+            return found if rounds is None or first else found.clear()
         rows = list(self.rows(table, rounds))
         return tables.frame(tables.COLUMNS[table], rows)
 
@@ -260,9 +289,14 @@ class Results:
         """By those rounds' times."""
         if rounds is None:
             return self.exceedances()
+        first, last = self._times_of(rounds)
+        return self.exceedances(first, last) if first else []
+
+    def _times_of(self, rounds: Rounds) -> tuple[str, str] | tuple[None, None]:
+        """Of the first and the last of them, the earlier first."""
         within = self._within(rounds)
         ends = [each.time for n in (*within[:1], *within[-1:]) for each in self.rounds(range(n, n + 1))]
-        return self.exceedances(*sorted(ends, key=seconds)) if ends else []
+        return (min(ends, key=seconds), max(ends, key=seconds)) if ends else (None, None)
 
     def _within(self, rounds: Rounds | None) -> Rounds:
         if rounds is None:
@@ -318,7 +352,7 @@ def _fullest(own: Round, late: list[Round]) -> Round:
     return replace(best, round=own.round, time=own.time, unreached=unreached, covered=covered)
 
 
-def _span_ms(start: When | None, end: When | None) -> tuple[int, int]:
+def span_ms(start: When | None, end: When | None) -> tuple[int, int]:
     """Its end is not included."""
     earliest = moment(start, time.min) if start else None
     latest = moment(end, time.max) if end else None

@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from datetime import date, time
 from enum import StrEnum
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, TypeVar
+from typing import TYPE_CHECKING, Annotated, Any, TypeVar, cast
 
 import typer
 
@@ -46,12 +46,23 @@ class TableName(StrEnum):
     revisions = "revisions"
     exceedances = "exceedances"
     members = "members"
+    archive = "archive"
+
+
+class ArchiveForm(StrEnum):
+    long = "long"
+    wide = "wide"
+    gaps = "gaps"
 
 
 class Format(StrEnum):
     csv = "csv"
     jsonl = "jsonl"
     parquet = "parquet"
+
+
+def _of_archive(help: str, *names: str) -> Any:
+    return typer.Option(*names, help=help, rich_help_panel="With --table archive")
 
 
 def watch(
@@ -109,17 +120,23 @@ def export(
     late: Annotated[bool, typer.Option("--late", help="Write the late verdicts in place of rounds.")] = False,
     start: Start = None,
     end: End = None,
+    sensor: Annotated[list[str] | None, _of_archive("Only this sensor. Repeat it for several.")] = None,
+    channel: Annotated[str | None, _of_archive("Only this channel's sensors.")] = None,
+    interval: Annotated[str, _of_archive("Medians over such as 1d, 1w, 1mo or 1y.")] = "4h",
+    form: Annotated[ArchiveForm, _of_archive("Wide has a column for each sensor.")] = ArchiveForm.long,
+    compensated: Annotated[bool, _of_archive("Subtract the sensors' baselines.", "--compensated")] = False,
     site: SiteFolder = None,
     token: Token = None,
 ) -> None:
-    """Write saved rounds, values, alarm events or exceedances as CSV, JSON Lines or Parquet."""
+    """Write saved rounds, values, alarm events, exceedances or the archive as CSV, JSON Lines or Parquet."""
     import msgspec
     from rich.console import Console
     from rich.progress import track
 
+    from oddspan.api.archive import ArchiveQuery
     from oddspan.cli.target import target
     from oddspan.exports import tables
-    from oddspan.results import Results, moment
+    from oddspan.results import Results, moment, span_ms
 
     kind = format or out.suffix.lower().removeprefix(".")
     if kind not in list(Format):
@@ -130,10 +147,20 @@ def export(
         raise UserError("--late goes with the tables flags, rounds, missing and values")
     if late and (first or last is not None):
         raise UserError("late verdicts have no round's number: choose among them with --from and --to")
+    period = span_ms(start, end)
+    query = ArchiveQuery(tuple(sensor or ()), channel, *period, interval, form.value, compensated)
+    if table is not TableName.archive and query != ArchiveQuery((), None, *period):
+        raise UserError("--sensor, --channel, --interval, --form and --compensated go with --table archive")
+    if table is TableName.archive and (first or last is not None):
+        raise UserError("medians have no round's number: choose among them with --from and --to")
     file = target(out, source)
     results = Results(source, token=token, site=site)
+    if table is TableName.archive:
+        parts = results.archive_parts(query)
+        tables.write_whole(file, lambda path: tables.write_frames(path, parts, kind))
+        return print(printable(f"Wrote {out}"), file=sys.stderr)
     wanted = results.select(first, last, start, end)
-    name: tables.Table = table.value if table else "flags"
+    name = cast(tables.Table, table.value if table else "flags")
     columns, console = tables.COLUMNS[name], Console(stderr=True)
 
     def shown(items: Iterable[T]) -> Iterable[T]:

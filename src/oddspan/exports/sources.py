@@ -5,10 +5,11 @@ from collections.abc import Iterator
 from datetime import datetime
 from itertools import groupby, islice
 from pathlib import Path
-from typing import Final, Protocol
+from typing import TYPE_CHECKING, Final, Protocol
 
 import msgspec
 
+from oddspan.api.archive import ArchiveQuery
 from oddspan.api.models import ChannelValues, Histograms, Round, RoundValues, Verdict
 from oddspan.api.periods import NEVER_MS, stretches_in
 from oddspan.api.times import unix_ms
@@ -16,9 +17,13 @@ from oddspan.errors import UserError
 from oddspan.exports.tables import write_lines
 from oddspan.runtime.files import written_whole
 
+if TYPE_CHECKING:
+    import polars as pl
+
 RUN_FILES: Final = {what: f"{what}.jsonl" for what in ("rounds", "values", "events", "alarms", "revisions")}
 RUN_FILES.update(site="site.json", layouts="layouts.jsonl", histograms="histograms.jsonl")
 RUN_FILES.update(histories="histories.jsonl", snapshots="snapshots.jsonl", exceedances="exceedances.jsonl")
+RUN_FILES.update(archive="archive.parquet")
 _AS_BEFORE: Final = b"null"
 """In place of a layout that its revision has not changed."""
 
@@ -65,6 +70,9 @@ class ResultSource(Protocol):
         """Each is a `FetchedHistory`. It may leave out those of other sensors."""
 
     def snapshots(self) -> Iterator[bytes]: ...
+
+    def archive(self, query: ArchiveQuery) -> Iterator["pl.DataFrame"]:
+        """The answer, in at least one part. An earlier release has no medians."""
 
     def overview(self) -> bytes:
         """An `Overview`."""
@@ -127,6 +135,12 @@ class RunSource:
 
     def revisions(self) -> Iterator[bytes]:
         return self._lines("revisions")
+
+    def archive(self, query: ArchiveQuery) -> Iterator["pl.DataFrame"]:
+        from oddspan.archive.named import RunMedians
+        from oddspan.archive.query import answer
+
+        return answer(RunMedians(self._folder / RUN_FILES["archive"]), query)
 
     def overview(self) -> bytes:
         return b"".join(self._lines("site"))

@@ -7,10 +7,11 @@ from contextlib import closing, contextmanager, suppress
 from datetime import datetime
 from functools import cached_property
 from pathlib import Path
-from typing import Final
+from typing import TYPE_CHECKING, Final
 
 import msgspec
 
+from oddspan.api.archive import ArchiveQuery
 from oddspan.api.downloads import Downloads
 from oddspan.api.fetches import FetchViews
 from oddspan.api.long import whole
@@ -20,9 +21,11 @@ from oddspan.api.readings import SavedReadings
 from oddspan.api.revisions import RevisionViews
 from oddspan.api.times import Times
 from oddspan.api.trends import with_histograms
+from oddspan.archive.notes import MEDIANS
 from oddspan.errors import UserError
 from oddspan.exceedances import register
 from oddspan.exceedances.from_log import LogExceedances
+from oddspan.exports.sources import RUN_FILES
 from oddspan.history import snapshot
 from oddspan.history.index import AlarmIndex
 from oddspan.history.review import Review
@@ -38,6 +41,11 @@ from oddspan.log.revisions import read_history, read_revisions
 from oddspan.site.history import History
 from oddspan.site.load import open_files
 from oddspan.site.model import Site
+
+if TYPE_CHECKING:
+    import polars as pl
+
+    from oddspan.archive.named import LogMedians
 
 _PAGE: Final = 1000
 
@@ -183,6 +191,25 @@ class StoreSource:
         views = FetchViews(self._reader, self._views, self._history.sites, self.saved())
         with self._reading():
             yield from (msgspec.json.encode(views.snapshot(each)) for each in views.requests(SNAPSHOT)[::-1])
+
+    @cached_property
+    def _medians(self) -> "LogMedians":
+        from oddspan.archive.named import LogMedians
+        from oddspan.archive.store import FolderArchive
+
+        return LogMedians(FolderArchive(self._reader), self._history)
+
+    def archive(self, query: ArchiveQuery) -> Iterator["pl.DataFrame"]:
+        from oddspan.archive.query import answer
+
+        with self._reading():
+            yield from answer(self._medians, query)
+
+    def write_archive(self, folder: Path) -> None:
+        """Among the files of a run."""
+        with self._reading():
+            if self._reader.notes_named(MEDIANS):
+                self._medians.write(folder / RUN_FILES["archive"])
 
     def overview(self) -> bytes:
         with self._index() as index:

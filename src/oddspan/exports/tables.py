@@ -244,6 +244,28 @@ def write_parquet(path: Path, columns: dict[str, type], table: Iterable[Row]) ->
     write_parts(path, (frame(columns, batch) for batch in chain([next(batches, [])], batches)))
 
 
+def write_frames(path: Path, parts: Iterable["pl.DataFrame"], format: str) -> None:
+    """As the other writers do, for the archive's millions of rows. There must be at least one part."""
+    from oddspan.archive.query import TIME_FORMAT
+    from oddspan.readings.parts import write_parts
+
+    if format == "parquet":
+        return write_parts(path, parts)
+    with path.open("w", encoding="utf-8-sig" if format == "csv" else "utf-8", newline="") as out:
+        for number, part in enumerate(parts):
+            part = part.with_columns(part["time"].dt.strftime(TIME_FORMAT))
+            if format == "jsonl":
+                out.write(part.write_ndjson())
+                continue
+            if number == 0:
+                csv.writer(out, quoting=csv.QUOTE_NONNUMERIC).writerow(map(inert, part.columns))
+            if "sensor" in part.columns and not part["sensor"].dtype.is_float():
+                part = part.with_columns(
+                    part["sensor"].replace({x: inert(x) for x in part["sensor"].unique()})
+                )
+            out.write(part.write_csv(include_header=False, quote_style="non_numeric", line_terminator="\r\n"))
+
+
 def inert(text: str) -> str:
     """Even in quotes, a spreadsheet runs what begins like a formula, and converts numbers and dates."""
     runs = text.lstrip().startswith(tuple("=+-@＝＋－＠")) or text.startswith(("\t", "\r"))

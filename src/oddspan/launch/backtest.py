@@ -55,6 +55,7 @@ def backtest(site: Site, out: Path, rounds: int, progress: Callable[[int], None]
         results = Path(scratch, "results")
         summary, source = _played(history, rounds, Path(scratch), progress)
         write_run(source, results)
+        source.write_archive(results)
         publish(results, out)
     return summary
 

@@ -11,6 +11,7 @@ from msgspec import structs
 from oddspan.client import StationSource
 from oddspan.errors import UserError
 from oddspan.exports.sources import RUN_FILES, write_run
+from oddspan.exports.stored import StoreSource
 from oddspan.launch.children import require_alive
 from oddspan.launch.cluster import STATIONS, Running, launched, place, polling
 from oddspan.launch.ports import Ports
@@ -74,6 +75,7 @@ def run_site(
             with launched(folder, site, cluster, START_TIME) as running:
                 parts = _await_end(running, rounds, progress)
                 write_run(StationSource(running.cluster.stations[0].local_url, patience_s=STALLED_S), results)
+            StoreSource(running.cluster.folder(STATIONS[0]), site).write_archive(results)
             summary = _write_figures(history, running.cluster, merge(parts), results)
             publish(results, out)
         except KeyboardInterrupt:
@@ -92,7 +94,7 @@ def publish(results: Path, out: Path) -> None:
 
     def move() -> None:
         if (rounds := results / RUN_FILES["rounds"]).exists():
-            for name in {*OUTPUT_FILES, *(path.name for path in results.iterdir())} - {rounds.name}:
+            for name in {*OUTPUT_FILES, *RUN_FILES.values()} - {rounds.name}:
                 (out / name).unlink(missing_ok=True)
             rounds.replace(out / rounds.name)
         for path in list(results.iterdir()):

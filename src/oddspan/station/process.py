@@ -34,7 +34,7 @@ from oddspan.station.replica_thread import LogExchanged, ReplicaThread
 
 log = logging.getLogger(__name__)
 
-CACHES: Final = "derived.sqlite", "values.sqlite", "exceedances.sqlite"
+CACHES: Final = "derived.sqlite", "values.sqlite", "exceedances.sqlite", "archive.sqlite"
 """The files that know their log only by its digests."""
 SWITCH_S: Final = 0.00005
 """After each socket call, the event loop waits this long to get the interpreter back from a busy thread.

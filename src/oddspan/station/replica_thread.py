@@ -17,6 +17,7 @@ from oddspan.net.transport import Endpoint, Handler, is_crowded
 from oddspan.site.model import Site
 from oddspan.station.beat_window import BeatWindow
 from oddspan.station.dating import ClockCalendar
+from oddspan.station.median_saver import MedianSaver
 from oddspan.station.revisions import Revisions
 from oddspan.station.worker import Worker
 
@@ -48,6 +49,7 @@ class ReplicaThread(Worker):
             calendar=calendar,
         )
         self.revisions = Revisions(self.replica_node, site, cluster)
+        self.medians = MedianSaver(self.replica_node, self.wake)
         self.handler = Handler(Message, self._receive)
         self.window = BeatWindow()
         self.subscribers: list[Callable[[], None]] = [self._log_standing]

@@ -21,6 +21,7 @@ from oddspan.paging.service import Alerting
 from oddspan.runtime.tasks import background
 from oddspan.web import (
     routes_alarms,
+    routes_archive,
     routes_exceedances,
     routes_fetches,
     routes_mesh,
@@ -75,6 +76,7 @@ def create_app(backend: Backend, options: WebOptions, alerting: Alerting) -> Fas
         routes_rounds,
         routes_alarms,
         routes_exceedances,
+        routes_archive,
         routes_trends,
         routes_fetches,
         routes_revisions,

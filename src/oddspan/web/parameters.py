@@ -7,7 +7,7 @@ from fastapi import Request
 from oddspan.errors import UserError
 
 _OF_THE_GUARD: Final = "token"
-_REPEATABLE: Final = {"beside"}
+_REPEATABLE: Final = {("/api/sensor/trend", "beside"), ("/api/archive", "sensor")}
 _LONGEST_NAME: Final = 60
 
 
@@ -18,5 +18,5 @@ async def require_known_parameters(request: Request) -> None:
         if name not in (*known, _OF_THE_GUARD):
             takes = ", ".join(known) or "none"
             raise UserError(f"{name[:_LONGEST_NAME]} is not a parameter of this request, which takes {takes}")
-        if len(request.query_params.getlist(name)) > 1 and name not in _REPEATABLE:
+        if len(request.query_params.getlist(name)) > 1 and (request.url.path, name) not in _REPEATABLE:
             raise UserError(f"{name} may be given only once")

@@ -23,6 +23,7 @@ from oddspan.api.readings import SavedReadings
 from oddspan.api.revisions import RevisionViews
 from oddspan.api.trends import Trends, saved_entries
 from oddspan.api.users import Users
+from oddspan.archive.service import StationArchive
 from oddspan.diagnostics.atlas import ChartCache
 from oddspan.history.index import AlarmIndex
 from oddspan.history.review import Review
@@ -84,6 +85,7 @@ class WebService:
         self.trends = Trends(backend, self.views, self.downloads, self.readings)
         self.sensor_values = SensorValues(backend, self.watch, self.views, self.readings, options.folder)
         self.exceedances = StationExceedances(backend, self.watch, times, self.views, options.folder)
+        self.archive = StationArchive(backend, self.watch, options.folder)
         self.uncompared = UncomparedSensors(backend, self.watch)
         self.users = Users(backend, self.watch)
         self.charts = ChartCache()
@@ -102,6 +104,7 @@ class WebService:
             self._sample_shares(),
             self._file_values(),
             self.exceedances.run(lambda: self.alerting.indexer.has_caught_up),
+            self.archive.run(lambda: self.alerting.indexer.has_caught_up),
             self._learn_periods(),
             self.users.tell_others(),
             self.uncompared.run(),

@@ -1,0 +1,92 @@
+"""Every sensor's medians, for the life of the site."""
+
+import asyncio
+from collections.abc import AsyncIterator, Iterator
+from typing import TYPE_CHECKING, Annotated, Final, Literal
+
+from fastapi import APIRouter, Query, Response
+from fastapi.responses import StreamingResponse
+
+from oddspan.api.archive import ArchiveQuery, Form
+from oddspan.api.backend import Unavailable
+from oddspan.api.periods import NEVER_MS
+from oddspan.api.times import unix_ms
+from oddspan.web.actions import UNKNOWN, sensor_number
+from oddspan.web.mistakes import Moment
+from oddspan.web.service import Station
+
+if TYPE_CHECKING:
+    import polars as pl
+
+    from oddspan.archive.store import Archive
+
+router = APIRouter(prefix="/api")
+
+_PIECE_CELLS: Final = 200_000
+_MEDIA_TYPES: Final = {"json": "application/json", "csv": "text/csv"}
+
+
+@router.get("/archive", responses={200: {"content": {"text/csv": {}}}, **UNKNOWN})
+async def archive(
+    station: Station,
+    sensor: Annotated[list[str] | None, Query(description="Repeat it for several")] = None,
+    channel: Annotated[str | None, Query(description="With neither, all sensors are given")] = None,
+    since: Moment | None = None,
+    until: Annotated[Moment | None, Query(description="Not included")] = None,
+    interval: Annotated[str, Query(description="Such as 4h, 1d, 1w, 1mo or 1y")] = "4h",
+    form: Form = "long",
+    compensated: Annotated[bool, Query(description="Less each sensor's baseline")] = False,
+    format: Literal["json", "csv"] = "json",
+) -> Response:
+    """The sensors' medians, in the order of their times, as one table of any length.
+
+    A `long` table has `sensor`, `time`, `value` and `temperature`. A `wide` one has `time` and a column for
+    each sensor. The table of `gaps` has `sensor`, `time` and `reason`. In JSON, each row is an object.
+    """
+    station.require_serving()
+    span_ms = unix_ms(since) if since else -NEVER_MS, unix_ms(until) if until else NEVER_MS
+    query = ArchiveQuery(tuple(sensor or ()), channel, *span_ms, interval, form, compensated)
+    await station.know(*query.sensors)
+    await asyncio.to_thread(lambda: [sensor_number(station, name) for name in query.sensors])
+
+    def begin(own: "Archive") -> tuple["Archive", Iterator[bytes], bytes]:
+        from oddspan.archive.named import LogMedians
+        from oddspan.archive.query import answer
+
+        pieces = _pieces(answer(LogMedians(own, station.backend.history()), query), format)
+        return own, pieces, next(pieces)
+
+    asked, pieces, first = await station.archive.ask(begin)
+
+    def go_on(own: "Archive") -> bytes | None:
+        if own is not asked:
+            raise Unavailable("the archive is being filed again")
+        return next(pieces, None)
+
+    async def body() -> AsyncIterator[bytes]:
+        yield first
+        while (piece := await station.archive.ask(go_on)) is not None:
+            yield piece
+
+    return StreamingResponse(body(), media_type=_MEDIA_TYPES[format])
+
+
+def _pieces(parts: Iterator["pl.DataFrame"], format: str) -> Iterator[bytes]:
+    """The first comes only once the query has proved to be sound."""
+    from oddspan.archive.query import TIME_FORMAT
+
+    separator = ""
+    for number, part in enumerate(parts):
+        if number == 0:
+            yield part.clear().write_csv().encode() if format == "csv" else b"["
+        part = part.with_columns(part["time"].dt.strftime(TIME_FORMAT))
+        for rows in part.iter_slices(_PIECE_CELLS // part.width + 1):
+            text = (
+                rows.write_csv(include_header=False)
+                if format == "csv"
+                else separator + rows.write_json()[1:-1]
+            )
+            separator = ","
+            yield text.encode()
+    if format == "json":
+        yield b"]"
