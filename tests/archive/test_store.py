@@ -12,7 +12,7 @@ from harness.web.fake import FakeBackend, Log, served
 from harness.web.helpers import eventually, small_site
 from oddspan.archive import store
 from oddspan.archive.notes import FILE
-from oddspan.archive.store import EVER, Archive
+from oddspan.archive.store import EVER, ArchiveStore
 from oddspan.log.reader import StoreReader
 from oddspan.site.history import History
 
@@ -37,13 +37,13 @@ def in_order(batches, sensors=range(SENSORS), blocks=EVER):
 @pytest.mark.parametrize("seed", range(4))
 def test_each_sensor_and_block_has_its_best_row_once_wherever_the_station_was_killed(tmp_path, site, seed):
     rng, batches, log = random.Random(seed), unruly_batches(seed, SENSORS, BLOCKS, 60), Log(site)
-    archive = Archive(tmp_path / FILE)
+    archive = ArchiveStore(tmp_path / FILE)
     for count, batch in enumerate(batches, 1):
         save_medians(log, [batch])
         log.save_note(b"of another kind")
         if rng.random() < 0.3:
             archive.close()
-            archive = Archive(tmp_path / FILE)
+            archive = ArchiveStore(tmp_path / FILE)
             assert archive.follows(FakeBackend(log), len(log.notes))
         archive.read_through(FakeBackend(log), len(log.notes))
         sensors = rng.sample(range(SENSORS), rng.choice([1, 20, SENSORS]))
@@ -53,10 +53,10 @@ def test_each_sensor_and_block_has_its_best_row_once_wherever_the_station_was_ki
 
 
 def test_a_start_reads_only_the_notes_since_the_last_filing(tmp_path, site):
-    log, archive = Log(site), Archive(tmp_path / FILE)
+    log, archive = Log(site), ArchiveStore(tmp_path / FILE)
     save_medians(log, unruly_batches(0, SENSORS, BLOCKS, 200))
     archive.read_through(FakeBackend(log), 200)
-    assert Archive(tmp_path / FILE).read.notes > 190
+    assert ArchiveStore(tmp_path / FILE).read.notes > 190
 
 
 def spoil(path, how):
@@ -95,7 +95,7 @@ def test_a_station_that_cannot_write_the_file_still_serves_every_median(tmp_path
     def full(_):
         raise sqlite3.OperationalError("database or disk is full")
 
-    monkeypatch.setattr(Archive, "file", full)
+    monkeypatch.setattr(ArchiveStore, "file", full)
     with served(site, tmp_path) as cluster:
         save_medians(cluster, batches := unruly_batches(2, SENSORS, BLOCKS, 20))
         assert oddspan.Results(cluster.urls[0]).archive().rows() == long_table(batches)
@@ -105,7 +105,7 @@ def test_a_station_that_cannot_write_the_file_still_serves_every_median(tmp_path
 def test_a_folder_gives_the_whole_archive_and_is_left_as_it_was(tmp_path, site, how):
     batches = unruly_batches(3, SENSORS, BLOCKS, 30)
     folder = write_store(tmp_path / "a", History.begin(site), batches)
-    Archive(folder / FILE).read_through(StoreReader(folder), 20)
+    ArchiveStore(folder / FILE).read_through(StoreReader(folder), 20)
     if how:
         spoil(folder / FILE, how)
     before = [path.read_bytes() for path in folder.glob(f"{FILE}*")]

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from oddspan.api.archive import ArchiveQuery
 from oddspan.archive.query import BLOCK, TIME, windows
-from oddspan.archive.store import SPAN_BLOCKS, Archive
+from oddspan.archive.store import SPAN_BLOCKS, ArchiveStore
 from oddspan.errors import UserError
 from oddspan.protocol.medians import MedianGap
 from oddspan.readings.parts import write_parts
@@ -30,7 +30,7 @@ _DECIMALS: Final = 11
 
 
 class LogMedians:
-    def __init__(self, archive: Archive, history: History) -> None:
+    def __init__(self, archive: ArchiveStore, history: History) -> None:
         self._archive, self._sites = archive, history.sites
 
     @cached_property

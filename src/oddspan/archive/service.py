@@ -21,7 +21,7 @@ from oddspan.runtime.threads import Threads
 from oddspan.runtime.trouble import Trouble, failed_write, lacks_room
 
 if TYPE_CHECKING:
-    from oddspan.archive.store import Archive
+    from oddspan.archive.store import ArchiveStore
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -35,14 +35,14 @@ class StationArchive:
     def __init__(self, backend: Backend, watch: StatusWatch, folder: Path) -> None:
         self._backend, self._watch, self._path = backend, watch, folder / FILE
         self._thread = Threads("archive")
-        self._archive: Archive | None = None
+        self._archive: ArchiveStore | None = None
         self._notes = 0
         """How many it has read, or has found to hold no medians."""
         self._write_s = 0.0
         """It writes nothing before this time."""
         self._unwritten = Trouble(f"{self._path} can be written again")
 
-    async def ask(self, question: Callable[["Archive"], T]) -> T:
+    async def ask(self, question: Callable[["ArchiveStore"], T]) -> T:
         """Asks an archive that has all that this station has saved."""
         given_up_s, notes = time.monotonic() + PATIENCE_S, self._watch.status.notes
         while not (found := await self._on_thread(partial(self._work, notes, question))):
@@ -53,7 +53,7 @@ class StationArchive:
     def holds(self, sensors: NDArray[np.int64], blocks: range) -> Future[NDArray[np.bool_] | None]:
         """By sensor and block, whether it has a row. None while it is behind the log. For any thread."""
 
-        def held(archive: "Archive") -> NDArray[np.bool_]:
+        def held(archive: "ArchiveStore") -> NDArray[np.bool_]:
             rows, order = archive.rows(sensors, blocks), np.argsort(sensors)
             found = np.zeros((len(sensors), len(blocks)), bool)
             places = order[np.searchsorted(sensors, rows["sensor"], sorter=order)]
@@ -100,7 +100,7 @@ class StationArchive:
         self._notes = notes
         return True
 
-    def _work(self, notes: int, question: Callable[["Archive"], T]) -> list[T]:
+    def _work(self, notes: int, question: Callable[["ArchiveStore"], T]) -> list[T]:
         """Takes one batch of the log, and then answers if it has caught up."""
         try:
             archive = self._archive = self._archive or self._opened(self._watch.status.notes)
@@ -115,20 +115,20 @@ class StationArchive:
             self._path.unlink(missing_ok=True)
             return []
 
-    def _opened(self, notes: int) -> "Archive":
-        from oddspan.archive.store import Archive
+    def _opened(self, notes: int) -> "ArchiveStore":
+        from oddspan.archive.store import ArchiveStore
 
         try:
-            archive = Archive(self._path)
+            archive = ArchiveStore(self._path)
         except sqlite3.OperationalError as error:
             log.warning("the archive is kept in a temporary file: %s", failed_write(self._path, error))
-            return Archive()
+            return ArchiveStore()
         if not archive.follows(self._backend, notes):
             archive.close()
             raise sqlite3.DatabaseError("it was made from another log")
         return archive
 
-    def _file(self, archive: "Archive") -> None:
+    def _file(self, archive: "ArchiveStore") -> None:
         """The log has first call on the room that is left."""
         if time.monotonic() < self._write_s or lacks_room(self._path):
             return

@@ -50,7 +50,7 @@ COMMIT;
 """
 
 
-class Arrival(NamedTuple):
+class MedianNote(NamedTuple):
     """A note of medians, with its first and last block."""
 
     note: int
@@ -66,11 +66,11 @@ class NotesRead(Struct):
     spans: set[int] = set()
     """Those that have rows."""
     check: DriftCheck | None = None
-    unchecked: list[Arrival] = []
+    unchecked: list[MedianNote] = []
     """What has come since that last check for drift."""
 
 
-class Archive:
+class ArchiveStore:
     """For one thread at a time. A damaged or unwritable file raises sqlite3.DatabaseError."""
 
     def __init__(self, path: Path | None = None, mode: str = "rwc") -> None:
@@ -105,7 +105,7 @@ class Archive:
                 blocks = rows["block"].to_numpy()
                 self._unfiled.append(rows)
                 read.spans.update(np.unique(blocks // SPAN_BLOCKS).tolist())
-                read.unchecked.append(Arrival(note.number, int(blocks.min()), int(blocks.max())))
+                read.unchecked.append(MedianNote(note.number, int(blocks.min()), int(blocks.max())))
             elif check := check_in(note):
                 read.check = check
                 read.unchecked = [each for each in read.unchecked if each.note >= check.notes]
@@ -152,7 +152,7 @@ class Archive:
             return [_sound(key, *row) for key in keys for row in cursor.execute(query, key)]
 
 
-class FolderArchive(Archive):
+class FolderArchive(ArchiveStore):
     """That of a station's folder or a backup, which is only read. If its file is unfit, the log serves."""
 
     def __init__(self, log: StoreReader) -> None:

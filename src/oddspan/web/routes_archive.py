@@ -18,7 +18,7 @@ from oddspan.web.service import Station
 if TYPE_CHECKING:
     import polars as pl
 
-    from oddspan.archive.store import Archive
+    from oddspan.archive.store import ArchiveStore
 
 router = APIRouter(prefix="/api")
 
@@ -49,7 +49,7 @@ async def archive(
     await station.know(*query.sensors)
     await asyncio.to_thread(lambda: [sensor_number(station, name) for name in query.sensors])
 
-    def begin(own: "Archive") -> tuple["Archive", Iterator[bytes], bytes]:
+    def begin(own: "ArchiveStore") -> tuple["ArchiveStore", Iterator[bytes], bytes]:
         from oddspan.archive.named import LogMedians
         from oddspan.archive.query import answer
 
@@ -58,7 +58,7 @@ async def archive(
 
     asked, pieces, first = await station.archive.ask(begin)
 
-    def go_on(own: "Archive") -> bytes | None:
+    def go_on(own: "ArchiveStore") -> bytes | None:
         if own is not asked:
             raise Unavailable("the archive is being filed again")
         return next(pieces, None)
