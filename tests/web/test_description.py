@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
+from harness.archives import save_medians, unruly_batches
 from harness.web.fake import decide, decide_exactly, served
 from harness.web.helpers import eventually, get, http, small_site
 from oddspan.history.fetches import Fetches, snapshot_request
@@ -32,6 +33,7 @@ def url(tmp_path_factory):
         works = {"sensors": ["S20"], "region": {"x": [30, 31]}, "seconds": 60}
         http.post(f"{cluster.urls[0]}/api/works", json=works).raise_for_status()
         http.post(f"{cluster.urls[0]}/api/users", json={"name": "Wall", "role": "viewer"}).raise_for_status()
+        save_medians(cluster, unruly_batches(0, 40, 30, 3))
         cluster.saving = False
         cluster.save(outliers=[2, 3], unreached=[(5, 9)], times=12)
         for request in (
@@ -73,7 +75,7 @@ def test_every_answer_fits_its_schema(url):
                 answer, content["application/json"]["schema"], description["components"]["schemas"]
             ), path
             checked += 1
-    assert checked == 35
+    assert checked == 36
 
 
 def test_the_manual_names_every_route_and_metric(url):

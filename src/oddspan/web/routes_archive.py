@@ -26,7 +26,11 @@ _PIECE_CELLS: Final = 200_000
 _MEDIA_TYPES: Final = {"json": "application/json", "csv": "text/csv"}
 
 
-@router.get("/archive", responses={200: {"content": {"text/csv": {}}}, **UNKNOWN})
+@router.get(
+    "/archive",
+    response_model=list[dict[str, str | float | None]],
+    responses={200: {"content": {"text/csv": {}}}, **UNKNOWN},
+)
 async def archive(
     station: Station,
     sensor: Annotated[list[str] | None, Query(description="Repeat it for several")] = None,
