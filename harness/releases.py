@@ -7,7 +7,7 @@ from pathlib import Path
 import oddspan
 from oddspan.net.admission import PROTOCOL_VERSION
 
-GROWN = {"port/messages.py": ("GatewayToStation", "StationToGateway"), "log/messages.py": ("Heartbeat",)}
+GROWN = {"protocol/messages.py": ("GatewayToStation", "StationToGateway"), "log/messages.py": ("Heartbeat",)}
 FIELD = "    news: list[int] = msgspec.field(default_factory=lambda: [1])\n"
 
 

@@ -101,7 +101,8 @@ def test_the_memory_of_a_station_that_is_polled_levels_off(tmp_path, monkeypatch
             get(f"{cluster.urls[0]}/api/health")
         gc.collect()
         parts = [
-            tracemalloc.Filter(True, f"*/oddspan/{part}/*") for part in ("web", "api", "alarms", "alerting")
+            tracemalloc.Filter(True, f"*/oddspan/{part}/*")
+            for part in ("web", "api", "alarms", "history", "paging")
         ]
         return sum(each.size for each in tracemalloc.take_snapshot().filter_traces(parts).traces)
 
