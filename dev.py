@@ -76,6 +76,8 @@ def demo(options):
 def test(options):
     install(".[dev]")
     os.chdir(ROOT)
+    if WRITABLE:  # Where Python keeps no bytecode, each process of each test would compile the source again.
+        call(PYTHON, "-m", "compileall", "-q", "src")
     # A test of the cluster runs several processes, so a large machine gets three workers for four cores.
     most = max(4, min((os.cpu_count() or 1) * 3 // 4, 24))
     # The slow tests stand side by side, so one process would be dealt them all.
