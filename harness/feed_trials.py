@@ -13,7 +13,8 @@ the log. Messages that lay ahead are sent again once their time is near.
 
 With `declared`, most files' loggers are declared, and never show their decimal marks. Further loggers send
 nested JSON, with fillers and other quantities among it. Some declarations come late, and some are wrong until
-a revision mends them. One logger is faster than the rounds.
+a revision mends them. One logger is faster than the rounds. Its further records lie ever further beyond a
+limit, so the lowest of each round must be in the log too.
 """
 
 import json
@@ -42,11 +43,11 @@ LOWS = 0, 602, 604, 606
 """Of the `range`. The values rise through these."""
 
 
-def _site(folder, zeros, round_s, low, channels, sources):
+def _site(folder, zeros, round_s, low, channels, sources, has_limit):
     """Each verdict lists every sensor, so that two verdicts differ if any of their values do."""
     folder.mkdir()
     channel = f"[channels.strain]\nresolution = {1 / PER_UNIT}\nk = 1\nthreshold = 50\ntop = 30\n"
-    channel += f"range = [{low}, 1999]\n" * bool(low) + "low = 2000\n" * bool(channels)
+    channel += f"range = [{low}, 1999]\n" * bool(low) + "low = 2000\n" * has_limit
     for unit in sorted({*channels.values()}):
         channel += f'[channels.{unit}]\nunit = "{unit}"\nresolution = {1 / PER_UNIT}\nlow = 2000\n'
     channel += "".join(
@@ -95,6 +96,8 @@ class Trial:
         self._zeros |= dict.fromkeys(self._channels, 0)
         self._listed = self._zeros.keys() - self._unlisted
         self._has_begun = False
+        self._has_lost_folder = False
+        """A new folder cannot tell which peaks the log has."""
         self._meant = []
         """Each site that the operator has meant, whatever the log has kept: since when, and its terms."""
         self.truth, self._unfit = {}, 0
@@ -123,7 +126,8 @@ class Trial:
 
     def _site(self, zeros, low, channels):
         self._sites += 1
-        return _site(self._folder / f"site-{self._sites}", zeros, self._round_s, low, channels, self._sources)
+        folder, has_limit = self._folder / f"site-{self._sites}", bool(channels or self._fast)
+        return _site(folder, zeros, self._round_s, low, channels, self._sources, has_limit)
 
     def _next_site(self, since_s=0):
         terms = {name: self._zeros[name] for name in self._listed}, self._low, self._channels
@@ -143,7 +147,8 @@ class Trial:
         """No two are alike. The first few show their logger's decimal mark, and all do if it may be lost."""
         steps = {name: 600_000 + 200 * record + self._draw.randrange(200) for name in logger.sensors}
         shows = (record < SHOWING or self._loses_folder) and not hasattr(logger, "is_declared")
-        return {name: (each + 600_000 * shows) / PER_UNIT for name, each in steps.items()}
+        is_high = shows or logger is self._fast
+        return {name: (each + 600_000 * is_high) / PER_UNIT for name, each in steps.items()}
 
     def _record(self, logger, record, lag_s):
         draw, at = self._draw, self._start_s + record * self._round_s - lag_s
@@ -162,9 +167,9 @@ class Trial:
             self._unfit += is_held
         lines += logger.lines(at, values)
         for part in (4, 3) if logger is self._fast and record else ():
-            steps = dict.fromkeys(logger.sensors, 1_300_000 + 10 * record + part)
+            steps = dict.fromkeys(logger.sensors, 1_100_000 - 10 * record - part)
             self.truth |= dict.fromkeys(steps.items(), later := at + self._round_s // part)
-            self._spares |= steps.items()
+            self._spares |= steps.items() if part == 3 else set()
             lines += logger.lines(later, {name: each / PER_UNIT for name, each in steps.items()})
         return lines
 
@@ -302,6 +307,7 @@ class Trial:
 
     def _lose_folder(self):
         bench, draw = self.bench, self._setbacks
+        self._has_lost_folder = True
         bench.lose_folder(self._snapshot if draw and draw.random() < 0.6 else None)
         if draw and draw.random() < 0.5:
             for _ in range(draw.randint(1, 3)):
@@ -336,7 +342,7 @@ class Trial:
         return all(answers), any(answers)
 
     def _check(self):
-        bench, judged, zeros_used = self.bench, set(), {}
+        bench, judged, peaks, zeros_used = self.bench, set(), set(), {}
         sites = bench.history.sites
         revisions = {each.time_ms: each.revision for each in bench.rounds}
         for verdict, _ in bench.saved:
@@ -358,14 +364,18 @@ class Trial:
                 assert zero in meant, f"{name}'s {raw} is under a zero that was not meant for its time"
                 assert zeros_used.setdefault((name, raw), zero) == zero
                 found.add((name, raw))
-            if verdict.reason == PEAKS:  # A record that its round has not taken is also compared, later.
+            if verdict.reason == PEAKS:  # A record that its round has not taken may also be compared, later.
+                is_new = found - judged - peaks or self._has_lost_folder
+                assert is_new, f"a verdict only repeats the peaks {sorted(found)}"
+                peaks |= found
                 continue
             blank = (sites[-1].names[n] for each in verdict.no_reading for n in range(*each))
             found |= {(name, ("no reading", verdict.time_ms)) for name in blank}
             assert not verdict.covered or found - judged, f"a verdict only repeats {sorted(found, key=str)}"
             judged |= found
+        excused = self._spares | {each for each in peaks if 1_000_000 < each[1] < 1_100_000}
         lost = sorted(
-            each for each in self.truth.keys() - judged - self._spares if self._is_due(*each, revisions)[0]
+            each for each in self.truth.keys() - judged - excused if self._is_due(*each, revisions)[0]
         )
         assert not lost, f"{len(lost)} records were not judged, such as {lost[:4]}; {bench.warning}"
         held = re.search(r"site is revised: (\d+)", bench.warning)
