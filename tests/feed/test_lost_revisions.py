@@ -183,7 +183,7 @@ def test_a_zero_counts_though_a_restore_came_before_the_upgraded_feed_first_ran(
     with bench.spool.transaction():
         bench.spool.db.execute("DELETE FROM revisions")
         if release == "0.4.0":
-            bench.spool.state.revision_intervals, bench.spool.state.reached = [], 0
+            bench.spool.state.intervals, bench.spool.state.reached = [], 0
     bench.restore((saved, history if is_lost else bench.history))
     bench.restart()
     assert bool(bench.recover()) == is_lost

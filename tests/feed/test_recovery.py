@@ -106,13 +106,11 @@ def test_a_spool_that_never_knew_its_rounds_revisions_learns_them_from_the_log(b
         saved(bench)
         bench.revise(wired_site(tmp_path / f"revised-{half}", columns={"zero": 200 + half}))
     with bench.spool.transaction():
-        bench.spool.state.revision_intervals, bench.spool.state.reached = [], 0  # As 0.4.0 leaves them.
+        bench.spool.state.intervals, bench.spool.state.reached = [], 0  # As 0.4.0 leaves them.
     bench.restart()
     append(path.with_name("south.csv"), long(logger, [0, 39], range(4, 8)) + long(logger, [40]))
-    bench.answers = False
-    assert [readings(each) for each in saved(bench)] == [less(logger, 40, 201)]
-    bench.answers = True
-    assert [readings(each) for each in saved(bench)] == [logger.values(0), less(logger, 39, 200)]
+    wanted = [logger.values(0), less(logger, 39, 200), less(logger, 40, 201)]
+    assert [readings(each) for each in saved(bench)] == wanted
 
 
 def test_readings_of_a_sensor_that_a_restore_lost_are_judged_once_it_is_added_again(begin, path, tmp_path):
@@ -477,7 +475,7 @@ def test_a_backlog_does_not_call_a_retired_sensor_unreached(between_batches, pat
 def test_a_revision_does_not_reach_back_in_a_spool_that_never_knew_any(between_batches, path, tmp_path):
     bench, logger = between_batches
     with bench.spool.transaction():
-        bench.spool.state.revision_intervals, bench.spool.state.reached = [], 0  # As 0.4.0 leaves them.
+        bench.spool.state.intervals, bench.spool.state.reached = [], 0  # As 0.4.0 leaves them.
     bench.revise(wired_site(tmp_path / "revised", columns={"zero": 200}), dated=True)
     bench.restart()
     append(path, logger.lines([1, 2]))
@@ -554,7 +552,6 @@ def test_a_backlog_with_many_gaps_does_not_pass_for_an_old_folder(begin, path):
     bench, logger = begin(at=22_000)
     append(path, logger.header + logger.lines(range(0, 22_001, 2000)))
     bench.saved = [(bench.run(15)[0], False)]
-    bench.answers = False
     assert bench.feed.follow(bench.history, bench.voice, bench.now_s)
 
 

@@ -51,10 +51,8 @@ class AheadRecords(NamedTuple):
         lines: Ints,
     ) -> dict[int, str]:
         """The lines to hold, each with its cause. A line is a repeat if all its readings are."""
-        ahead, span = (
-            times > self.came_us + AHEAD_US,
-            (int(times.min(initial=2**62)), int(times.max(initial=0))),
-        )
+        ahead = times > self.came_us + AHEAD_US
+        span = (int(times.min(initial=2**62)), int(times.max(initial=0)))
         sql = "SELECT time_us, keys FROM ahead WHERE time_us BETWEEN ? AND ? AND layer = ? AND state != ?"
         ignored = Remembered.STALE if self.is_again else -1
         kept = [] if self.is_released else self.db.execute(sql, (*span, layer, ignored)).fetchall()

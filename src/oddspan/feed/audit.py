@@ -1,4 +1,4 @@
-"""Reading the log, to learn which records it covers. A new or outdated spool does that.
+"""Reading the log, to learn which records it covers. A new or outdated spool does that, as does one of 0.4.0.
 
 So does any after a restore. The feed judges nothing meanwhile. Afterwards it goes on after the log's last
 round, and judges all that it has and the log lacks.
@@ -23,11 +23,9 @@ def begin(spool: FeedSpool, last_loss: int) -> None:
 
 
 def begin_outrun(spool: FeedSpool, cells: RoundRecords, last: Saved) -> None:
-    """For an old copy of a spool. Only the log knows the revision intervals since, and if the clock has
-    been set back.
-    """
+    """For an old copy of a spool. Only the log knows the later intervals, and if the clock was set back."""
     state, place = spool.state, _place(cells, last[1])
-    state.head, state.reached, state.uncharted = None, 0, None
+    state.head, state.reached = None, 0
     state.newest = min(state.newest, place)
     state.newest_us = min(state.newest_us, 1000 * last[1])
     begin(spool, state.last_loss)
@@ -41,27 +39,21 @@ def take(spool: FeedSpool, cells: RoundRecords, history: History, page: LogPage,
     for entry in *page.rounds, *page.late:
         if entry.time_ms is not None:
             _cover(spool, cells, history, entry, _place(cells, entry.time_ms))
-    _note_clocks(spool, cells, page)
-    if not state.reached:
-        # A spool that has judged rounds knows their revision intervals, and those of the rounds that the
-        # log has lost.
-        state.revision_intervals = _with_revision_intervals(
-            state.revision_intervals if page.asked[0] else [], cells, history, page
-        )
+    for entry in {each.name.clock: each for each in page.rounds if each.time_ms}.values():
+        spool.note_round(entry.name, _place(cells, entry.time_ms or 0))
+    if not state.reached:  # Otherwise it knows them, also for the rounds that the log has lost.
+        state.intervals = _with_intervals(state.intervals if page.asked[0] else [], cells, history, page)
     for entry in page.rounds[-1:]:
         # No round may follow it under an earlier revision.
-        place, digests = _place(cells, entry.time_ms or 0), [digest for _, digest in state.revision_intervals]
+        place, digests = _place(cells, entry.time_ms or 0), [digest for _, digest in state.intervals]
         begun = digests.index(own) + 1 if (own := _digest(history, entry)) in digests else 0
-        state.revision_intervals = [
-            (min(first, place), x) for first, x in state.revision_intervals[:begun]
-        ] + state.revision_intervals[begun:]
+        state.intervals[:begun] = [(min(first, place), x) for first, x in state.intervals[:begun]]
     db.executemany("INSERT OR IGNORE INTO logged_late VALUES (?)", [(each.digest,) for each in page.late])
     late = [(_place(cells, each.time_ms or 0), each.digest) for each in page.late]
     db.executemany("INSERT OR IGNORE INTO late VALUES (?, ?)", late)
     state.asks = page.asked[0] + len(page.rounds), page.asked[1] + len(page.late)
     if not (page.rounds or page.late):
         if last and not state.reached:
-            state.uncharted = None
             _add_inherited(spool, cells, history, _place(cells, last[1]) + 1)
         _end(spool, cells, last)
 
@@ -71,28 +63,8 @@ def _add_inherited(spool: FeedSpool, cells: RoundRecords, history: History, head
     saved_ms, digest = spool.recall("last saved", tuple[int, bytes]) or (0, b"")
     place = (1000 * saved_ms - cells.time_us(0)) // cells.round_us + 1
     earlier = history.digests[: history.digests.index(digest)] if digest in history.digests else ()
-    if spool.state.revision_intervals and spool.state.revision_intervals[-1][1] in earlier:
-        spool.state.revision_intervals.append((max(place, head), digest))
-
-
-def chart(spool: FeedSpool, cells: RoundRecords, history: History, page: LogPage) -> None:
-    """Learns the revision intervals before the spool's own. Only late verdicts on those rounds wait."""
-    _note_clocks(spool, cells, page)
-    state = spool.state
-    assert state.uncharted
-    read, first = state.uncharted
-    earlier = _with_revision_intervals(
-        [each for each in state.revision_intervals if each[0] < first], cells, history, page
-    )
-    state.revision_intervals = [x for x in earlier if x[0] < first] + [
-        x for x in state.revision_intervals if x[0] >= first
-    ]
-    state.uncharted = (read + len(page.rounds), first) if page.rounds else None
-
-
-def _note_clocks(spool: FeedSpool, cells: RoundRecords, page: LogPage) -> None:
-    for last in {each.name.clock: each for each in page.rounds if each.time_ms}.values():
-        spool.note_round(last.name, _place(cells, last.time_ms or 0))
+    if spool.state.intervals and spool.state.intervals[-1][1] in earlier:
+        spool.state.intervals.append((max(place, head), digest))
 
 
 def _digest(history: History, entry: LogEntry) -> bytes:
@@ -121,15 +93,15 @@ def _cover(spool: FeedSpool, cells: RoundRecords, history: History, entry: LogEn
     spool.db.execute("REPLACE INTO logged VALUES (?, ?)", row)
 
 
-def _with_revision_intervals(
-    revision_intervals: list[RevisionInterval], cells: RoundRecords, history: History, page: LogPage
+def _with_intervals(
+    intervals: list[RevisionInterval], cells: RoundRecords, history: History, page: LogPage
 ) -> list[RevisionInterval]:
     for entry in page.rounds:
         digest = _digest(history, entry)
-        if entry.time_ms is not None and (not revision_intervals or revision_intervals[-1][1] != digest):
+        if entry.time_ms is not None and (not intervals or intervals[-1][1] != digest):
             place = _place(cells, entry.time_ms)
-            revision_intervals = [*(each for each in revision_intervals if each[0] < place), (place, digest)]
-    return revision_intervals
+            intervals = [*(each for each in intervals if each[0] < place), (place, digest)]
+    return intervals
 
 
 def _end(spool: FeedSpool, cells: RoundRecords, last: Saved | None) -> None:

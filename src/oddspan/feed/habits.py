@@ -63,10 +63,8 @@ class Loggers:
         return self._habits[logger]
 
     def _identify(self, form: str, names: Sequence[str]) -> int:
-        key, sql = (
-            hashlib.sha256(form.encode()).hexdigest()[:32],
-            "FROM writers WHERE form = ? AND sensor = ?",
-        )
+        key = hashlib.sha256(form.encode()).hexdigest()[:32]
+        sql = "FROM writers WHERE form = ? AND sensor = ?"
         known = (row for name in names for row in self._db.execute(f"SELECT logger {sql}", (key, name)))
         logger: int = next(known, (draw_id(),))[0]
         self._db.executemany(

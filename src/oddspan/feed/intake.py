@@ -32,14 +32,14 @@ class SourcedRecords(NamedTuple):
 class RowIntake:
     """Under one history. A row is known by its *line*, which counts those that are added."""
 
-    def __init__(self, revision_intervals: RevisionIntervals, roster: LiveRoster, notices: Notices) -> None:
-        self._revision_intervals, self._roster, self._notices = revision_intervals, roster, notices
+    def __init__(self, intervals: RevisionIntervals, roster: LiveRoster, notices: Notices) -> None:
+        self._intervals, self._roster, self._notices = intervals, roster, notices
         self._numbers: dict[Outlet, int] = {}
         self._outlets: list[Outlet] = []
         self._last: tuple[object, list[int]] = None, []
         self._fitting: dict[tuple[int, str, int], str] = {}
         """By sensor, label and revision: why that unit is not its channel's, or else nothing."""
-        self._changes = revision_intervals.units.changes
+        self._changes = intervals.units.changes
         self._clear()
 
     def _clear(self) -> None:
@@ -65,10 +65,8 @@ class RowIntake:
         """With the faults, each after its line. A cell's *kind* is its outlet under its revision."""
         lines = np.repeat(np.arange(len(self._times)), self._counts)
         times, values = np.array(self._times, np.int64), np.array(self._values, np.float64)
-        revisions, count = (
-            self._revision_intervals.revisions(times)[lines],
-            len(self._revision_intervals.sites),
-        )
+        revisions = self._intervals.revisions(times)[lines]
+        count = len(self._intervals.sites)
         keys, kinds = np.unique(np.array(self._cells, np.int64) * count + revisions, return_inverse=True)
         outlets = [self._outlets[key] for key in (keys // count).tolist()]
         terms = [
@@ -97,9 +95,7 @@ class RowIntake:
         for cell in np.flatnonzero(kept & np.array([*map(bool, causes)], bool)[kinds]).tolist():
             hold(cell, causes[kinds[cell]])
             kept[cell] = False
-        codes = {
-            label: self._revision_intervals.units.code(label) for label in {each.label for each in outlets}
-        }
+        codes = {label: self._intervals.units.code(label) for label in {each.label for each in outlets}}
         labels = np.array([codes[each.label] for each in outlets], np.uint16)[kinds]
         taken = self._in_range(
             Taken(times, sensors, values, labels, values), kept & (layers == Layer.READINGS)
@@ -114,7 +110,7 @@ class RowIntake:
 
     def _in_range(self, taken: Taken, readings: NDArray[np.bool_]) -> Taken:
         values = plausible(taken.values)
-        values[readings] = self._revision_intervals.in_range(Taken._make(each[readings] for each in taken))
+        values[readings] = self._intervals.in_range(Taken._make(each[readings] for each in taken))
         return taken._replace(
             values=values, blanked=np.where(readings & np.isnan(values), taken.values, np.nan)
         )
@@ -129,7 +125,7 @@ class RowIntake:
 
     def _check_units(self, labelled: list[tuple[int, str, int]]) -> None:
         """In the order in which they came, as a channel without a unit of its own takes the first."""
-        units, groups = self._revision_intervals.units, defaultdict[tuple[str, int], list[int]](list)
+        units, groups = self._intervals.units, defaultdict[tuple[str, int], list[int]](list)
         if self._changes != units.changes:
             self._fitting, self._changes = {}, units.changes
         for sensor, label, revision in labelled:
@@ -146,7 +142,7 @@ class RowIntake:
     def _objection(self, sensors: list[int], label: str, revision: int) -> str:
         try:
             named = [(self._roster.names[sensor], label) for sensor in sensors]
-            for notice in self._revision_intervals.units.require(Path(), named, revision):
+            for notice in self._intervals.units.require(Path(), named, revision):
                 self._notices.warn(notice)
         except UserError as error:
             return str(error).removeprefix(f"{Path()}: ")

@@ -332,10 +332,8 @@ class ColumnLayout:
         return Row(outlets, values, found, doubts)
 
     def _markers(self, values: list[float]) -> Iterator[tuple[int, str]]:
-        others, words = (
-            np.array([x for x in values if x not in self._doubted]),
-            Markers(self._stated, np.zeros(0, np.int32)),
-        )
+        others = np.array([x for x in values if x not in self._doubted])
+        words = Markers(self._stated, np.zeros(0, np.int32))
         for index, value in enumerate(values):
             if value in self._doubted and not (abs(others - value) <= NEAR).any():
                 marker = int(value) if value.is_integer() else round(value, 2)

@@ -95,7 +95,7 @@ class FeedLink:
                 self._spool.db.execute("DELETE FROM outbox WHERE serial < ?", (first,))
         state, (from_ms, late) = self._spool.state, recalls or (None, [])
         self._fed = Fed(
-            before.start, first, [], standstill, warning, state.question, from_ms, late, state.last_loss
+            before.start, first, [], standstill, warning, state.asks, from_ms, late, state.last_loss
         )
         self._beat = self._report()
         self._delivered_s = now_s = time.monotonic()

@@ -40,11 +40,9 @@ class FileListing:
         self, followed: Callable[[Watch], Files], read_ns: Callable[[Key], int | None]
     ) -> dict[Key, Listed]:
         """`followed` gives the files in which an undeclared source's content has turned up."""
-        found, owners, unread_files = (
-            dict[Key, Listed](),
-            dict[tuple[int, int], list[tuple[int, int]]](),
-            Files(),
-        )
+        found = dict[Key, Listed]()
+        owners = dict[tuple[int, int], list[tuple[int, int]]]()
+        unread_files = Files()
         looks_outside, self.troubles = time.monotonic() >= self._outside_s, []
         if looks_outside:
             self._outside, self._outside_s = {}, time.monotonic() + OUTSIDE_S
@@ -72,10 +70,8 @@ class FileListing:
         """In a fed folder, a file's name says which layer it gives. None if that is in doubt."""
         if watch.rank != Rank.FOLDER:
             return lambda path: watch.layer
-        home, unlike = (
-            os.path.realpath(watch.path),
-            [x for x in self.watches if x.layer != watch.layer and x.path],
-        )
+        home = os.path.realpath(watch.path)
+        unlike = [x for x in self.watches if x.layer != watch.layer and x.path]
         near = [each for x in unlike for each in (x.path, os.path.realpath(x.path))]
         doubted = {unrotated(x) for x in near if os.path.realpath(os.path.dirname(x)) == home}
         targets = {

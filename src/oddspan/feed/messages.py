@@ -78,10 +78,8 @@ def row_of(
 ) -> tuple[Header, list[Cell]]:
     """Each expression of the declaration gives a further column, and the keys that it names are used up."""
     own = declared.sensor_column, declared.value_column, declared.unit_column, declared.temperature_column
-    roles, used = (
-        [*filter(None, own), *map(str, declared.stated.time_column or ()), *declared.only],
-        list[str](),
-    )
+    roles = [*filter(None, own), *map(str, declared.stated.time_column or ()), *declared.only]
+    used = list[str]()
     for text in (each for each in roles if each not in cells):
         search, paths = _expression(text)
         if (found := search({TOPIC: origin.split("/")} | record.fields)) is not None:

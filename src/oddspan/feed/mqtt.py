@@ -269,10 +269,8 @@ class MqttSource:
 
     def _end(self, client: Client) -> None:
         client.disconnect()
-        self._is_connected, last = (
-            False,
-            self._connected(client.protocol == MQTTProtocolVersion.MQTTv5, clean=True),
-        )
+        self._is_connected = False
+        last = self._connected(client.protocol == MQTTProtocolVersion.MQTTv5, clean=True)
         until_s = time.monotonic() + SILENCE_S
         while not (self._is_connected or last.loop(WAIT_S) or time.monotonic() > until_s):
             pass

@@ -35,14 +35,12 @@ class LimitWatch:
     """Under one history. A value counts outwards here: a low one as its steps' negative."""
 
     def __init__(
-        self, spool: FeedSpool, cells: RoundRecords, revision_intervals: RevisionIntervals, usual_s: float
+        self, spool: FeedSpool, cells: RoundRecords, intervals: RevisionIntervals, usual_s: float
     ) -> None:
-        self._db, self._cells, self._revision_intervals, self._usual_s = (
-            spool.db,
-            cells,
-            revision_intervals,
-            usual_s,
-        )
+        self._db = spool.db
+        self._cells = cells
+        self._intervals = intervals
+        self._usual_s = usual_s
         self._due_s: dict[int, float] = {}
         """By place, when each open round with a record beyond a limit stops waiting."""
         self._urged: dict[tuple[int, bool], set[tuple[int, int, int]]] = {}
@@ -55,10 +53,7 @@ class LimitWatch:
         cells = self._cells
         for place in nlargest(most, cells.stirred):
             cells.stirred.remove(place)
-            if (
-                self._revision_intervals.at(place).has_limits
-                and (this := cells.load(place)).opened_s is not None
-            ):
+            if self._intervals.at(place).has_limits and (this := cells.load(place)).opened_s is not None:
                 passed = self._passed(this) & ~this.covered
                 if self._is_urgent(place, passed, False):
                     self._due_s[place] = 0
@@ -74,22 +69,19 @@ class LimitWatch:
         sql = "UPDATE peaks SET came_s = coalesce(came_s, ?) WHERE place = ?"
         self._db.execute(sql, (this.touched_s, this.place))
 
-    def judge(self, places: range, now_s: float, most: int, send: Callable[[int, Decision], bytes]) -> bool:
+    def judge(self, head: int, now_s: float, most: int, send: Callable[[int, Decision], bytes]) -> bool:
         """`send` returns the verdict's digest. Returns whether it has dealt with any round's peaks."""
-        sql = "SELECT place, came_s FROM peaks INDEXED BY unshown WHERE came_s IS NOT NULL"
-        sql += " AND place >= ? AND place < ? ORDER BY place LIMIT ?"
-        rows = self._db.execute(sql, (places.start, places.stop, most)).fetchall()
+        sql = "SELECT place, came_s FROM peaks INDEXED BY unshown WHERE came_s IS NOT NULL AND place < ?"
+        rows = self._db.execute(f"{sql} ORDER BY place LIMIT ?", (head, most)).fetchall()
         return any([self._judge(place, 0 <= now_s - came_s < self._usual_s, send) for place, came_s in rows])
 
     def _judge(self, place: int, may_wait: bool, send: Callable[[int, Decision], bytes]) -> bool:
         this, (shown, _), verdicts = self._cells.load(place), self._kept(place), list[Decision]()
         before = (
-            self._kept(place - 1)[1]
-            if self._revision_intervals.at(place - 1) is self._revision_intervals.at(place)
-            else np.nan
+            self._kept(place - 1)[1] if self._intervals.at(place - 1) is self._intervals.at(place) else np.nan
         )
         run, unshown = np.full_like(shown, np.nan), np.zeros((2, 2, self._cells.width), bool)
-        for gauging, _, whose in self._revision_intervals.hearings(this):
+        for gauging, _, whose in self._intervals.hearings(this):
             own, peaks = (np.where(whose & this.covered, x, np.nan) for x in self._outwards(this, gauging))
             furthest, known = np.fmax(own, peaks), np.fmax(own, shown)
             is_beyond = np.asarray(gauging.passed(furthest).any(axis=1))
@@ -123,7 +115,7 @@ class LimitWatch:
         return _SIGNS * gauging.steps(this), _SIGNS * np.array(others)
 
     def _passed(self, this: OpenRound) -> Passed:
-        gauging = self._revision_intervals.at(this.place)
+        gauging = self._intervals.at(this.place)
         return gauging.passed(np.fmax(*self._outwards(this, gauging)))
 
     def _is_urgent(self, place: int, passed: Passed, as_peaks: bool) -> bool:
@@ -135,7 +127,7 @@ class LimitWatch:
             *zip(
                 sides.tolist(),
                 limits.tolist(),
-                self._revision_intervals.at(place).channels[columns].tolist(),
+                self._intervals.at(place).channels[columns].tolist(),
                 strict=True,
             )
         }

@@ -112,19 +112,17 @@ class PieceReader:
 
     def __init__(
         self,
-        revision_intervals: RevisionIntervals,
+        intervals: RevisionIntervals,
         wiring: Wiring,
         notices: Notices,
         held: Held,
         shares_warmth: Callable[[], bool],
     ) -> None:
-        spool, roster = revision_intervals.spool, LiveRoster(revision_intervals.sites)
+        spool, roster = intervals.spool, LiveRoster(intervals.sites)
         self._db, self._held, self._notices, self._roster = spool.db, held, notices, roster
         self._pins = Pins(spool, roster, wiring, shares_warmth)
-        self._heads, self._intake = (
-            Heads(spool, self._pins, roster),
-            RowIntake(revision_intervals, roster, notices),
-        )
+        self._heads = Heads(spool, self._pins, roster)
+        self._intake = RowIntake(intervals, roster, notices)
         self._loggers, self._autumn = Loggers(spool), AutumnHours(spool)
         self._tidy_s = 0.0
 
@@ -337,10 +335,8 @@ class PieceReader:
     ) -> None:
         if not layout.is_wanted(cells):
             return
-        (time_us, second_us, is_zoned, nears_autumn), found = (
-            layout.moment(cells, self._came_us, habits),
-            None,
-        )
+        (time_us, second_us, is_zoned, nears_autumn) = layout.moment(cells, self._came_us, habits)
+        found = None
         try:
             found = layout.row(cells, habits, part.columns)
         finally:  # A line that is held keeps the hour that its neighbours show.
@@ -395,20 +391,16 @@ class PieceReader:
         ):
             rows, own = [*run], piece._replace(columns=msgpack.encode(columns) if columns else piece.columns)
             if part.lines is None:
-                own, row = (
-                    own._replace(rows=msgpack.encode((part.shape, rows))),
-                    piece.row * (piece.stream != MESSAGE),
-                )
+                own = own._replace(rows=msgpack.encode((part.shape, rows)))
+                row = piece.row * (piece.stream != MESSAGE)
             else:
                 # Held lines keep their bytes, which another `encoding` may read better.
                 row, kept = rows[0], {*rows}
                 lines = (
                     part.lines[n - piece.row] if n in kept else b"\r\n" for n in range(row, rows[-1] + 1)
                 )
-                body, is_marked = (
-                    b"".join(lines).removeprefix(codecs.BOM_UTF8),
-                    piece.body.startswith(codecs.BOM_UTF8),
-                )
+                body = b"".join(lines).removeprefix(codecs.BOM_UTF8)
+                is_marked = piece.body.startswith(codecs.BOM_UTF8)
                 own = own._replace(row=row, body=codecs.BOM_UTF8 * is_marked + body)
             yield own, self._worded(part, faults[rows[0]].cause, row), len(rows)
 

@@ -192,20 +192,14 @@ class Feed:
             self._rounds = Rounds(self._spool, self.notices, now_s, self._ways_to_miss)
         self.notices.forget()
         self._digest = history.digests[-1]
-        state, saved_ms = self._spool.state, history.revisions[-1].saved_ms or 0
-        knew_revision_intervals = bool(state.revision_intervals)
+        state = self._spool.state
+        if state.uncharted:
+            state.uncharted, state.intervals, state.reached = None, [], 0
+        lacks_intervals = state.head and not state.intervals and history.site.revision
         self._rewire(history.site.settings.sources)
         self._chart(history)
-        if (
-            state.head
-            and not knew_revision_intervals
-            and 1000 * saved_ms >= self._rounds.cells.time_us(state.head)
-        ):
-            audit.begin(self._spool, state.last_loss)  # Only the log knows which revision 0.4.0 had.
-        elif state.asks:
-            audit.begin(
-                self._spool, state.last_loss
-            )  # The revision intervals that it had read have just been dropped.
+        if lacks_intervals or state.asks:  # 0.4.0 kept none, and those that it was reading have just gone.
+            audit.begin(self._spool, state.last_loss)
         self._held.again()
 
     def _rewire(self, declared: tuple[Declaration, ...]) -> None:
@@ -225,10 +219,8 @@ class Feed:
 
     def _chart(self, history: History) -> None:
         self._rounds.revise(history, self._heard_s)
-        revision_intervals = self._rounds.revision_intervals
-        self._pieces = PieceReader(
-            revision_intervals, self._wiring, self.notices, self._held, self._lacks_warmth
-        )
+        intervals = self._rounds.intervals
+        self._pieces = PieceReader(intervals, self._wiring, self.notices, self._held, self._lacks_warmth)
 
     def _ways_to_miss(self) -> list[str]:
         """How records may have got lost while it was away."""
@@ -252,13 +244,10 @@ class Feed:
         if lost or missed:
             audit.begin(spool, voice.last_loss)
         page = voice.receipt and voice.receipt.page
-        if not (page and (page.asked, page.last_loss) == (spool.state.question, voice.last_loss)):
-            return
-        if not spool.state.asks:
-            return audit.chart(spool, self._rounds.cells, history, page)
-        audit.take(spool, self._rounds.cells, history, page, voice.saved)
-        if not spool.state.asks:
-            self._chart(history)
+        if page and (page.asked, page.last_loss) == (spool.state.asks, voice.last_loss):
+            audit.take(spool, self._rounds.cells, history, page, voice.saved)
+            if not spool.state.asks:
+                self._chart(history)
 
     def read(self, now_s: float) -> bool:
         """Returns whether more records wait. Held lines are read in small steps, beside new ones."""

@@ -32,10 +32,8 @@ class Recall:
 
     def fill(self, this: OpenRound, site: Site) -> bool:
         """Gives the round its forgotten readings under `site`. Returns False while that is awaited."""
-        forgotten, time_ms = (
-            this.covered & np.isnan(this.cells["value"][:, 0]),
-            self._cells.time_us(this.place) // 1000,
-        )
+        forgotten = this.covered & np.isnan(this.cells["value"][:, 0])
+        time_ms = self._cells.time_us(this.place) // 1000
         if not (forgotten | this.doubted).any():
             return True
         sql = "SELECT verdict FROM late WHERE place BETWEEN ? AND ? ORDER BY place, rowid"

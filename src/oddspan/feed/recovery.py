@@ -63,7 +63,7 @@ class RevisionCopy:
         if content.log != state.log or not content.revisions:
             return
         *earlier, last = content.revisions
-        if last.saved_ms is None and not state.revision_intervals:
+        if last.saved_ms is None and not state.intervals:
             last = structs.replace(last, saved_ms=round(1000 * kept.written_s))
             self._spool.remember("last saved", (last.saved_ms, content.digests[-1]))
         self._store(content.digests, [None, *earlier, last])
@@ -93,11 +93,9 @@ class RevisionCopy:
 
     def _twins(self, history: History, common: int) -> list[tuple[SiteRevision, int | None]]:
         """Each lost revision, and the number of the log's next one with the same files, if there is any."""
-        found, revision, first = (
-            list[tuple[SiteRevision, int | None]](),
-            history.revisions[common - 1],
-            common,
-        )
+        found = list[tuple[SiteRevision, int | None]]()
+        revision = history.revisions[common - 1]
+        first = common
         sql = "SELECT body FROM revisions WHERE number >= ? ORDER BY number"
         for (body,) in self._db.execute(sql, (common,)).fetchall():
             revision = whole(msgpack.decode(body, type=SiteRevision), revision.files.packed)
@@ -136,6 +134,4 @@ class RevisionCopy:
                 renamed = history.digests[twin], self._digests[revision.number]
                 self._db.execute("UPDATE OR REPLACE labels SET digest = ? WHERE digest = ?", renamed)
         state = self._spool.state
-        state.revision_intervals = [
-            (first, names.get(digest, digest)) for first, digest in state.revision_intervals
-        ]
+        state.intervals = [(first, names.get(digest, digest)) for first, digest in state.intervals]

@@ -1,9 +1,7 @@
 """Under which revision a reading is judged. No verdict mixes two.
 
-1. A revision's *revision interval* begins with the first round after it was saved, however far behind the
-records are.
-   A round goes by the revision of its revision interval. So a gauge's old readings never get its
-   successor's zero.
+1. A revision's *interval* begins with the first round after it was saved, however far behind the records are.
+   A round goes by the revision of its interval. So a gauge's old readings never get its successor's zero.
 2. A reading goes by the first revision from that one on which *takes* it: one that has its sensor, in a
    channel of its unit. If that is a later one, the reading gives a late verdict under it.
 3. Such a verdict has the round's other readings too, but for those that it would measure otherwise.
@@ -132,19 +130,11 @@ class RevisionIntervals:
         self.begin(now_s)
 
     def begin(self, now_s: float) -> None:
-        """Gives the further revisions their revision intervals. Before the first round, only the latest
-        counts.
-        """
+        """Gives the further revisions their intervals. Before the first round, only the latest counts."""
         state, last = self._state, len(self.digests) - 1
-        first, starts = (
-            max(state.reached, state.head or 0),
-            {digest: place for place, digest in state.revision_intervals},
-        )
-        if first and last and not state.revision_intervals:
-            state.uncharted = 0, first
-        state.revision_intervals = [each for each in state.revision_intervals if each[0] < first] or [
-            (first, self.digests[-1])
-        ]
+        first = max(state.reached, state.head or 0)
+        starts = {digest: place for place, digest in state.intervals}
+        state.intervals = [each for each in state.intervals if each[0] < first] or [(first, self.digests[-1])]
         numbers, places = range(self._number(first) + 1, last + 1), []
         latest_ms = round(1000 * now_s)
         for number in reversed(numbers):
@@ -154,13 +144,11 @@ class RevisionIntervals:
             place = (1000 * saved_ms - self._cells.time_us(0)) // self._cells.round_us + 1
             places.append(min(place, starts.get(self.digests[number], place)))
         for number, place in zip(numbers, reversed(places), strict=True):
-            state.revision_intervals.append((first := max(first, place), self.digests[number]))
+            state.intervals.append((first := max(first, place), self.digests[number]))
 
     def _number(self, place: int) -> int:
-        revision_intervals = self._state.revision_intervals
-        _, digest = revision_intervals[
-            max(bisect_right(revision_intervals, place, key=lambda each: each[0]) - 1, 0)
-        ]
+        intervals = self._state.intervals
+        _, digest = intervals[max(bisect_right(intervals, place, key=lambda each: each[0]) - 1, 0)]
         return self._numbers.get(digest, len(self.digests) - 1)
 
     def at(self, place: int) -> Gauging:

@@ -111,13 +111,13 @@ class Rivals(NamedTuple):
         db.executemany(sql, [(digest, key) for key in self.keys])
 
 
-def due(db: sqlite3.Connection, places: range, came_s: float, most: int) -> Iterator[Rivals]:
+def due(db: sqlite3.Connection, head: int, came_s: float, most: int) -> Iterator[Rivals]:
     """Some of those that had come by then, once their rounds' own records have been judged."""
     unjudged = "FROM rivals INDEXED BY waiting WHERE came_s IS NOT NULL AND NOT lone AND place"
     closed = "NOT EXISTS (SELECT 1 FROM rounds WHERE rounds.place = rivals.place AND opened_s IS NOT NULL)"
     ripe = f"HAVING min(came_s) <= ? AND {closed}"
-    sql = f"SELECT place {unjudged} >= ? AND place < ? GROUP BY place {ripe} ORDER BY place LIMIT ?"
-    for (place,) in db.execute(sql, (places.start, places.stop, came_s, most)).fetchall():
+    sql = f"SELECT place {unjudged} < ? GROUP BY place {ripe} ORDER BY place LIMIT ?"
+    for (place,) in db.execute(sql, (head, came_s, most)).fetchall():
         sql = f"SELECT min(rowid), sensor, layer, value, label {unjudged} = ? GROUP BY sensor, layer"
         rows = db.execute(sql, (place,)).fetchall()
         yield Rivals(place, {row[1:3]: row[3:] for row in rows}, [row[0] for row in rows])

@@ -6,8 +6,7 @@
 3. A round without records is refused once a later one is judged. If no new record comes at all, they are
    refused when the `unreached` alarm is due. So records that come in batches still make rounds.
 4. Records for a round that is past give a late verdict, among all of that round's records. A reading that a
-   verdict has covered never changes, and gives no further verdict. `revision_intervals.py` gives each its
-   revision.
+   verdict has covered never changes, and gives no further verdict. `revision_intervals.py` has its revision.
 5. A further record for a round is a *rival*, unless its logger is faster than the rounds. It gives a late
    verdict in the first one's place. If the spool has forgotten the first, it asks the log.
 """
@@ -68,16 +67,16 @@ class Rounds:
         self._site = site = history.site
         self._reports.save()
         self.cells.revise(site)
-        self.revision_intervals = RevisionIntervals(self._spool, history, self.cells, now_s)
+        self.intervals = RevisionIntervals(self._spool, history, self.cells, now_s)
         blanked = self.cells.blanked()
-        fits = ~np.isnan(self.revision_intervals.in_range(blanked))
+        fits = ~np.isnan(self.intervals.in_range(blanked))
         self.cells.put(Layer.READINGS, Taken._make(each[fits] for each in blanked), self.cells.news_s)
-        self._unlisted.revise(self.revision_intervals)
+        self._unlisted.revise(self.intervals)
         self._reports.revise(site)
         valued = np.frombuffer(self._spool.recall("valued", bytes) or b"", "<i8")
         self._valued = np.pad(valued, (0, self.cells.width - len(valued)))
         """By column, the last place at which it had a reading, or before it first showed that it has none."""
-        self._limits = LimitWatch(self._spool, self.cells, self.revision_intervals, self._lateness.usual_s)
+        self._limits = LimitWatch(self._spool, self.cells, self.intervals, self._lateness.usual_s)
 
     def close(self) -> None:
         self._reports.save()
@@ -87,13 +86,11 @@ class Rounds:
         state, cells, db = self._state, self.cells, self._spool.db
         size = min(room, STEP_CELLS // cells.width + 1)
         # A wall clock that is set back must not hold up the rounds.
-        cells.news_s, self._lateness.started_s = (
-            min(cells.news_s, now_s),
-            min(self._lateness.started_s, now_s),
-        )
+        cells.news_s = min(cells.news_s, now_s)
+        self._lateness.started_s = min(self._lateness.started_s, now_s)
         self._now_s = now_s
         self._known, self._kept = known, None if self._site.settings.feed.save_values else watched
-        past = range(state.uncharted[1] if state.uncharted else 0, state.head or 0)
+        past = range(state.head or 0)
         late, timely = (
             list(self._ready(now_s, each, size)) for each in (past, range(past.stop, sys.maxsize))
         )
@@ -101,12 +98,12 @@ class Rounds:
             # The clock has been set back, and all records would be late until it caught up.
             state.head, state.newest, state.reached = None, 0, late[0].place
             state.newest_us = 0
-            self.revision_intervals.begin(0)  # Nor do the revisions' times count.
+            self.intervals.begin(0)  # Nor do the revisions' times count.
             return True
         if timely and not db.execute("SELECT 1 FROM outbox").fetchone():
             cells.prune()
         had_late = self._judge_late(late)
-        hearings = [self.revision_intervals.hearings(this) for this in timely]
+        hearings = [self.intervals.hearings(this) for this in timely]
         decisions = self._verdicts([own[0] for own in hearings])
         for this, (own, *later), decision in zip(timely, hearings, decisions, strict=True):
             self._mind_pace(this.place)
@@ -117,8 +114,8 @@ class Rounds:
                 self._note_blanks(this.place, b"", np.zeros_like(this.covered))
             self._close(this, [own], later)
             self._advance(this.place + 1)
-        rivalled = self._judge_rivals(now_s, past.start, size)
-        peaked = self._limits.judge(range(past.start, state.head or 0), now_s, size, self._send_late)
+        rivalled = self._judge_rivals(now_s, size)
+        peaked = self._limits.judge(state.head or 0, now_s, size, self._send_late)
         self._mind_silence(now_s)
         if had_late or timely:
             self._reports.tend()
@@ -129,7 +126,7 @@ class Rounds:
         """Returns whether it has dealt with any."""
         late, due = [], list[tuple[Hearing, NDArray[np.bool_]]]()
         for this in rounds:
-            hearings = self.revision_intervals.hearings(this)
+            hearings = self.intervals.hearings(this)
             if any(_has_news(each, this.doubted) for each in hearings):
                 late.append(this)
             else:
@@ -137,8 +134,8 @@ class Rounds:
         had_any, closing = len(late) < len(rounds), []
         if not late:
             self.recall.wanted = None
-        for this in takewhile(lambda x: self.recall.fill(x, self.revision_intervals.at(x.place).site), late):
-            hearings = self.revision_intervals.hearings(this)
+        for this in takewhile(lambda x: self.recall.fill(x, self.intervals.at(x.place).site), late):
+            hearings = self.intervals.hearings(this)
             count = 1 if hearings[1:] and self._is_unsaved(this.place) else len(hearings)
             changed = hearings[0].gauging.differing(hearings[0].records)
             news = [_has_news(each, changed) for each in hearings]
@@ -151,7 +148,7 @@ class Rounds:
                 self._note_blanks(this.place, digest, blanks)
             age_s = this.touched_s - self.cells.time_us(this.place) / SECOND_US
             is_overdue = (age_s >= self._lateness.seconds[own.own & ~this.covered, 0]).all()
-            if is_overdue and decision.revision == self.revision_intervals.at(this.place).site.revision:
+            if is_overdue and decision.revision == self.intervals.at(this.place).site.revision:
                 self._notices.warn(
                     f"records came {age_s:.0f} s after their time, and gave a late verdict;"
                     " if that is usual, set the logger's clock, or raise late_seconds for its source"
@@ -169,22 +166,22 @@ class Rounds:
 
         It would then admit no further round under that round's own revision.
         """
-        key = place, self.revision_intervals.digests[self.revision_intervals.at(place).site.revision]
+        key = place, self.intervals.digests[self.intervals.at(place).site.revision]
         return bool(
             self._spool.db.execute("SELECT 1 FROM outbox WHERE (place, digest) = (?, ?)", key).fetchone()
         )
 
-    def _judge_rivals(self, now_s: float, first: int, size: int) -> bool:
+    def _judge_rivals(self, now_s: float, size: int) -> bool:
         db, head, wait_s = self._spool.db, self._state.head or 0, self._lateness.usual_s
         rivals.settle_lone(db, head - 2, now_s - 2 * self._site.round_seconds - wait_s)
         had_any = False
-        for due in list(rivals.due(db, range(first, head), now_s - wait_s, size)):
+        for due in list(rivals.due(db, head, now_s - wait_s, size)):
             this, whose = self.cells.load(due.place), np.zeros(self.cells.width, bool)
-            if self.recall.wanted or not self.recall.fill(this, self.revision_intervals.at(due.place).site):
+            if self.recall.wanted or not self.recall.fill(this, self.intervals.at(due.place).site):
                 break
             for cell, (value, label) in due.values.items():
                 this.cells["value"][cell], this.cells["label"][cell], whose[cell[0]] = value, label, True
-            hearings, digest = self.revision_intervals.hearings(this), b""
+            hearings, digest = self.intervals.hearings(this), b""
             if any((each.own & whose).any() for each in hearings[1:]) and self._is_unsaved(due.place):
                 continue
             hearings = [each for each in hearings if (each.own & whose).any()]
@@ -223,11 +220,9 @@ class Rounds:
 
     def _lacking(self, this: OpenRound, follows_a_gap: bool, now_s: float) -> NDArray[np.bool_]:
         """By column and layer. An empty cell may be another logger's, unless its gauge has failed."""
-        offsets_s, values, gauging = (
-            this.cells["offset_s"],
-            this.cells["value"],
-            self.revision_intervals.at(this.place),
-        )
+        offsets_s = this.cells["offset_s"]
+        values = this.cells["value"]
+        gauging = self.intervals.at(this.place)
         rested = np.where(self._valued > 0, np.abs(this.place - self._valued), gauging.pace)
         unheard = np.isnan(offsets_s[:, 0]) & (rested >= np.where(gauging.pace > 1, gauging.pace, 0))
         unread = np.isnan(values[:, 0]) & (rested == gauging.pace)
@@ -253,9 +248,7 @@ class Rounds:
             untaken &= ~each.own
         self._unlisted.keep(this.place, untaken & ~this.covered)
         this.unheard &= (unheard := np.isnan(this.cells["offset_s"][:, 0]))
-        np.putmask(
-            self._valued, (self._valued == 0) & ~unheard, this.place - self.revision_intervals.latest.pace
-        )
+        np.putmask(self._valued, (self._valued == 0) & ~unheard, this.place - self.intervals.latest.pace)
         np.maximum(self._valued, this.place * this.covered, out=self._valued)
         self._limits.close(this)
         waits = (this.opened_s, self._state.serial - 1) if put_off else (None, None)
@@ -282,8 +275,7 @@ class Rounds:
         silent &= ~self._awaited(this.place)
         left_us, is_back = self.cells.time_us(self._left_at), self._lateness.started_s * SECOND_US
         if left_us < is_back and (
-            this.place > (self._state.head or 0)
-            or (silent & (self.revision_intervals.latest.pace == 1)).any()
+            this.place > (self._state.head or 0) or (silent & (self.intervals.latest.pace == 1)).any()
         ):
             if ways := self._ways_to_miss():
                 self._notices.report(
@@ -305,7 +297,7 @@ class Rounds:
 
     def _mind_silence(self, now_s: float) -> None:
         site, head, self.is_stalled = self._site, self._state.head, False
-        late_s = self._lateness.seconds[self.revision_intervals.latest.in_use, 0].max(initial=0).item()
+        late_s = self._lateness.seconds[self.intervals.latest.in_use, 0].max(initial=0).item()
         if (
             head is None
             or now_s - self.cells.news_s < site.alarms.unreached_rounds * site.round_seconds + late_s
@@ -323,7 +315,7 @@ class Rounds:
         if state.head is None or stop - state.head > LONGEST_GAP + self._site.alarms.unreached_rounds:
             state.clock, state.origin, state.head = draw_id(), stop, stop
         for place in range(state.head, stop):
-            site = self.revision_intervals.at(place).site
+            site = self.intervals.at(place).site
             refusal = refused(0, NO_RECORD, 0, len(site.channels))
             self._send_round(place, structs.replace(refusal, unreached=site.roster, revision=site.revision))
         self._advance(stop)
@@ -355,7 +347,7 @@ class Rounds:
             after = tuple(sorted(each for each in state.known if each.clock not in (name.clock, state.name)))
         time_ms = self.cells.time_us(place) // 1000
         named = structs.replace(decision, round=name.tick, clock=name.clock, after=after, time_ms=time_ms)
-        row = state.serial, place, self.revision_intervals.digests[named.revision], named.encode()
+        row = state.serial, place, self.intervals.digests[named.revision], named.encode()
         self._spool.db.execute("INSERT INTO outbox VALUES (?, ?, ?, ?)", row)
         state.serial += 1
         return named

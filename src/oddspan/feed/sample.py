@@ -149,12 +149,10 @@ class SourceSample:
         with TemporaryDirectory() as folder, closing(FeedSpool(Path(folder))) as spool:
             notices, now_s = Notices(), time.time()
             (cells := RoundRecords(spool, notices, now_s)).revise(self._site)
-            revision_intervals, held = (
-                RevisionIntervals(spool, History.begin(self._site), cells, now_s),
-                Held(spool, notices),
-            )
+            intervals = RevisionIntervals(spool, History.begin(self._site), cells, now_s)
+            held = Held(spool, notices)
             wiring = Wiring(FeedOptions(()), [declared], self._site.folder)
-            reader = PieceReader(revision_intervals, wiring, notices, held, lambda: True)
+            reader = PieceReader(intervals, wiring, notices, held, lambda: True)
             stream, body = MESSAGE if self._is_a_message else 1, self._text.encode("utf-8-sig")
             spool.add(Piece(self._layer, self._origin, stream, 1, body, wiring.source_of(declared)))
             taken, _ = reader.read(Stage.NEW, round(now_s * SECOND_US), True)

@@ -232,11 +232,9 @@ class FeedState(Struct):
     """The place of the next round."""
     reached: int = 0
     """The furthest that the head has been. A restore takes the head back."""
-    revision_intervals: list[RevisionInterval] = field(default_factory=list, name="eras")
+    intervals: list[RevisionInterval] = field(default_factory=list, name="eras")
     uncharted: tuple[int, int] | None = None
-    """0.4.0 kept no revision intervals. Until the log has told them: how many rounds are read, and where
-    its own begin.
-    """
+    """0.4.1 left this if it had yet to learn the revision intervals of 0.4.0's rounds."""
     newest: int = 0
     """The last place that has a reading."""
     newest_us: int = 0
@@ -247,11 +245,6 @@ class FeedState(Struct):
     habits: dict[int, dict[str, Any]] = field(default_factory=dict)
     """As 0.4.0 left them, by a checksum of the header."""
     sessions: list[Session] = []
-
-    @property
-    def question(self) -> tuple[int, int] | None:
-        """The page of the log that it wants."""
-        return self.asks or (self.uncharted and (self.uncharted[0], 0))
 
 
 class FeedSpool:

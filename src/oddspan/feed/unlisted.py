@@ -15,13 +15,11 @@ class Unlisted:
     def __init__(self, spool: FeedSpool, cells: RoundRecords, notices: Notices) -> None:
         self._db, self._since_us, self._cells, self._notices = spool.db, spool.since_us, cells, notices
 
-    def revise(self, revision_intervals: RevisionIntervals) -> None:
+    def revise(self, intervals: RevisionIntervals) -> None:
         """Reopens the rounds whose readings a revision may now take. Call this before anything else too."""
-        db, self._revision_intervals, self._waiting = (
-            self._db,
-            revision_intervals,
-            np.zeros(self._cells.width, bool),
-        )
+        db = self._db
+        self._intervals = intervals
+        self._waiting = np.zeros(self._cells.width, bool)
         self._lost = np.ones_like(self._waiting)
         """They were only in revisions that have been given up."""
         self._lost[self._cells.columns] = False
@@ -34,14 +32,11 @@ class Unlisted:
 
     def keep(self, place: int, columns: NDArray[np.bool_]) -> None:
         if columns.any():
-            if (
-                own := self._revision_intervals.held_sensors
-            ) and not own.is_held:  # It may have been dropped.
+            if (own := self._intervals.held_sensors) and not own.is_held:  # It may have been dropped.
                 columns = columns & (
-                    self._revision_intervals.earliest(np.full(len(columns), place), np.arange(len(columns)))
-                    < NEVER
+                    self._intervals.earliest(np.full(len(columns), place), np.arange(len(columns))) < NEVER
                 )
-            self._add(place, columns & (self._lost | self._revision_intervals.used_since(place)))
+            self._add(place, columns & (self._lost | self._intervals.used_since(place)))
             self._tell()
 
     def _add(self, place: int, columns: NDArray[np.bool_]) -> None:
@@ -52,7 +47,7 @@ class Unlisted:
             self._waiting |= columns
 
     def _tell(self) -> None:
-        latest, own = self._revision_intervals.latest, self._revision_intervals.held_sensors
+        latest, own = self._intervals.latest, self._intervals.held_sensors
         held = np.isin(self._cells.names, own.names if own and own.is_held else [""])
         names = held.any() and some(self._cells.names, held)
         self._notices.state(
