@@ -12,7 +12,9 @@ from oddspan.mesh.collect.lifelines import MOST_CONTACTS, pack_contacts
 from oddspan.mesh.collect.values import Kinds
 from oddspan.mesh.config.versions import MeshConfig, MeshConfigs
 from oddspan.mesh.gateway.gateway import Gateway
+from oddspan.mesh.gateway.median_collector import MedianLedger
 from oddspan.mesh.gateway.shifts import GatewayFlash, Schedule
+from oddspan.mesh.medians import MedianFlash
 from oddspan.mesh.planner import fallback, schedule
 from oddspan.mesh.planner.estimates import Estimates
 from oddspan.mesh.planner.trunk import Traffic, is_rough
@@ -66,6 +68,8 @@ class Kit:
         else:
             ledger = GatewayFlash(Schedule.none(gateway), {})
             fallbacks = fallback.choose(graph, tries, Wear(graph).excess(), {})
+        archives = self.settings.protocol in ("detector", "planned")  # A rival pays only for its own scheme.
+        ledger.medians, steps = MedianLedger() if archives else None, config.resolutions(nodes - {gateway})
         config.expected(nodes if config.revision else ())
         held: dict[int, Flash | GatewayFlash] = {gateway: ledger} if gateway in nodes else {}
         rough = is_rough(tries)  # Two failures then do not show that a link is lost.
@@ -81,6 +85,7 @@ class Kit:
                 learner=Learner.after(None, config.learning(node)),
                 spares=() if rough else fallback.spares(graph, at),
                 contacts=pack_contacts(fallback.best_neighbours(graph, at, MOST_CONTACTS)),
+                medians=MedianFlash(steps.get(node, 0)) if archives else None,
             )
         return {node: msgspec.msgpack.encode(flash) for node, flash in held.items()}
 

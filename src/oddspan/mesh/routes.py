@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from oddspan.detect.bits import Reader, Writer
 from oddspan.mesh.config.letters import Calibration
 from oddspan.mesh.marks import SENSOR_BITS, SENSOR_MASK
+from oddspan.mesh.medians import MedianFlash
 from oddspan.mesh.meter import Meter
 from oddspan.mesh.timetable import USUAL_SWEEPS
 from oddspan.protocol.battery import NO_NEWS, LastNews
@@ -257,3 +258,5 @@ class Flash(Struct, array_like=True):
     """Its best neighbours with their depths, packed. They stay as installed."""
     last_round: int = 0
     """That it knew. After a reboot, that tells it roughly on which frequency the last lane's invites are."""
+    medians: MedianFlash | None = None
+    """A rival protocol's sensor takes none."""

@@ -24,6 +24,7 @@ from oddspan.mesh.mac import beacons, detours, frames, ticks
 from oddspan.mesh.mac.beacons import Beacon
 from oddspan.mesh.mac.hopping import draw
 from oddspan.mesh.mac.link import Link, Message
+from oddspan.mesh.medians import MedianKeeper
 from oddspan.mesh.memory import Memory
 from oddspan.mesh.notes import ClusterRoster, SeatTrouble, encode_neighbours, receipt_for
 from oddspan.mesh.recorder import Recorder
@@ -122,6 +123,7 @@ class Sensor:
         "_woken",
         "held",
         "link",
+        "medians",
         "standing",
     )
 
@@ -148,10 +150,11 @@ class Sensor:
             Reporter(node, settings, flash.meter.spent_uc, flash.news),
             Forwarder(self.link, flash.depth, self._apply),
         )
-        self._memory = Memory(self.link, self._carrier, self._forwarder)
+        self._memory = Memory(self.link, self._carrier, self._forwarder, self._history_bytes)
         self.link.make_room = self._memory.make_room
         self._roll_call = RollCall()
         self._recorder = Recorder(timetable.round_slots, flash.archive)
+        self.medians = MedianKeeper(flash.medians, timetable.round_slots) if flash.medians else None
         self._census: Census | None = None
         self._report_round = -1
         """Of its census."""
@@ -186,6 +189,10 @@ class Sensor:
         held = replace(self.held, plan=plan, archive=self._recorder.archive(), news=self._battery.news)
         held.last_round = max(self.link.round, held.last_round)
         return msgspec.msgpack.encode(held)
+
+    def _history_bytes(self) -> int:
+        learned = len(learner.readings) + len(learner.hours) if (learner := self.held.learner) else 0
+        return self._recorder.size + learned + (self.medians.size if self.medians else 0)
 
     def run(self, slot: int | None) -> Steps[None]:
         link, held, standing, start = self.link, self.held, self.standing, slot or 0
@@ -236,10 +243,14 @@ class Sensor:
                 code = yield from self._battery.report(revised_uc, motion)
                 if code is not None:
                     self._notes[Topic.CHARGE, link.node] = code.to_bytes(2)
+            raw, celsius, blocks = yield (RAW,)
+            if (medians := self.medians) and blocks:
+                medians.take(raw, celsius, blocks, calibration)
+                if heard and (note := medians.note(link.node, link.round)) is not None:
+                    self._notes[Topic.MEDIANS, link.node] = note
             if learner := held.learner:
-                self._memory.history_bytes = self._recorder.size + len(learner.readings) + len(learner.hours)
                 if learner.is_open:
-                    learner.take(*(yield (RAW,)))
+                    learner.take(raw, celsius)
                 elif line := learner.report(self._battery.has_turn(link.round)):
                     self._notes[Topic.LINE, link.node] = bytes([learner.changes % 256]) + line
             if heard and held.meter.is_due(link.node, link.round):
@@ -630,7 +641,7 @@ class Sensor:
             if offered.version > (held.calibration.version if held.calibration else 0):
                 held.calibration, held.learner = offered, Learner.after(held.learner, offered.learning)
         if update.fetch:
-            self._recorder.order(update.fetch)
+            self._recorder.order(self.medians.order(update.fetch) if self.medians else update.fetch)
         if update.census:
             link.census, self._notes[Topic.ORDERED, link.node] = update.census, b""
         if update.invite:

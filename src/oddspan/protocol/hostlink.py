@@ -10,7 +10,8 @@ from typing import Annotated, NamedTuple
 from msgspec import Meta, Struct
 
 from oddspan.protocol.downloads import LogEnd, Playing, Waiting
-from oddspan.protocol.messages import GatewayToStation, Slot, StationToGateway
+from oddspan.protocol.messages import GatewayToStation, Milliseconds, Slot, StationToGateway
+from oddspan.protocol.names import Tick
 
 
 class Outage(Struct, frozen=True, tag="outage"):
@@ -52,6 +53,8 @@ class StationToHost(StationToGateway):
     """Where the station last set simulated time going, after it had stood still."""
     end: LogEnd | None = None
     """The host may not start until its file is placed after this."""
+    dated: tuple[Tick, Milliseconds] | None = None
+    """The last saved round and its time, or else round 0 and when the log was made."""
 
 
 class Heard(Struct, array_like=True, tag="heard"):

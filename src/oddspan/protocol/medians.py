@@ -33,9 +33,18 @@ class MedianGap(IntEnum):
     """The readings were too many and too scattered for its memory."""
 
 
+class RoundBlocks(NamedTuple):
+    """The blocks in which a round lies, and the rounds on either side."""
+
+    round: int
+    before: int
+    block: int
+    after: int
+
+
 class MedianRow(NamedTuple):
     sensor: Annotated[int, Meta(ge=0, lt=2**31)]
-    block: Annotated[int, Meta(ge=-(2**23), lt=2**24)]
+    block: Annotated[int, Meta(ge=-(2**23), lt=2**25)]
     value: float | None
     """Raw, in the unit that its channel has under `revision`. None exactly if there is a `gap`."""
     temperature: float | None

@@ -11,6 +11,7 @@ from msgspec import Meta, Struct
 
 from oddspan.protocol.fed import Fed, Receipt
 from oddspan.protocol.health import HostHealth
+from oddspan.protocol.medians import MedianBatch
 from oddspan.protocol.names import FIRST_CLOCK, Clock, Names, RoundName, Tick
 from oddspan.protocol.wire import Answer, Ask, Finish
 from oddspan.site.history import SiteRevision
@@ -76,6 +77,8 @@ class GatewayToStation(Struct, tag="report", omit_defaults=True):
     """From a feed, which has no slot clock and tells no Answers."""
     not_before_ms: dict[str, Milliseconds] = {}
     """By station, the `sent_ms` of its last reply and the time since. So it can tell a delay from a drift."""
+    medians: list[MedianBatch] = []
+    """For the archive. Their revisions are among those that it knows of."""
 
     def furthest(self, round_slots: int) -> int:
         """The last slot that it speaks of."""
@@ -133,6 +136,8 @@ class StationToGateway(Struct, tag="reply", omit_defaults=True):
     """For a real gateway, by the station's steady clock."""
     wall_s: float | None = None
     """For a feed, the station's Unix time."""
+    archived: list[bytes] = []
+    """The digests of the peer's batches of medians that the pair has saved."""
 
     def is_of(self, log: str) -> bool:
         """Whether a peer that serves this log, or none yet, may heed it."""

@@ -13,12 +13,13 @@ gateways.
     (CHARGE,)                                      -> the whole µC spent from this battery; sensors only
     (MOTION,)                                      -> its converter's `site.motion.Motion`; sensors only
     (LIVELY, was_lively)                           -> whether its gauge is, given its flash; sensors only
-    (RAW,)                                         -> this round's raw value and °C, or NaN; sensors only
+    (RAW,)                                         -> raw value, °C and `medians.RoundBlocks`; sensors only
     (TELL, slot, message)                          -> None; gateways only: by wire, to every station
     (WAIT, slot, until)                            -> (slot, message), or (until, None); gateways only
 
 A SAMPLE subtracts its calibration's `zero + per_kelvin * temperature`, by the sensor's own thermometer, and
-counts steps of its `resolution`. Without one, the sensor reads as it was installed.
+counts steps of its `resolution`. Without one, the sensor reads as it was installed. RAW gives the same
+reading as it was taken, or NaN, and its date by the slot clock, or None while the host does not know that.
 
 A cell is `offset * 16 + frequency` and means slot `base + offset`; the offsets of one LISTEN rise strictly.
 A listener acknowledges a frame that is addressed to it and asks for that; a scan never does. WAIT begins at

@@ -122,6 +122,8 @@ class Answer(Struct, frozen=True, tag="answer"):
     """How many it has time for, if it can tell better than `pass_slots` does."""
     fetched: Fetched | None = None
     """All that it has of what the last Finish wanted. None if its sensors keep no histories."""
+    medians: dict[int, bytes] = {}
+    """Sensors' notes of their medians. A host takes them out, and makes batches of them."""
 
 
 class Ask(Struct, frozen=True, tag="ask"):

@@ -9,8 +9,10 @@ from pathlib import Path
 from typing import Final
 
 from oddspan.log.decision import Decision
+from oddspan.protocol.medians import MedianBatch
 from oddspan.protocol.settings import Protocol
 from oddspan.sim.border import Border, Crossing
+from oddspan.sim.medians import HostMedians
 from oddspan.sim.medium import Medium
 from oddspan.sim.outputs import MeterTotals, RadioRow, merge, radio_rows, write_outputs
 from oddspan.sim.share import Share, Staging
@@ -31,6 +33,7 @@ class Played:
     radio: list[RadioRow]
     meters: MeterTotals
     """Of every sensor, in roster order. Also holds each round's airtime and trace."""
+    medians: list[MedianBatch]
 
     @property
     def site(self) -> Site:
@@ -66,6 +69,7 @@ def play(
     history = History.played(site)
     staging = Staging(protocol, hosts, 0, cut_across, seed, rounds, warmup, list(events), boot)
     media: list[Medium] = []
+    medians = [HostMedians() for _ in range(hosts)]
     shares: list[list[Share]] = []
     traces: list[dict[int, Rows]] = [{} for _ in range(hosts)]
 
@@ -73,7 +77,7 @@ def play(
         media[target].border.receive(source, crossing, media[target].now)
 
     for index in range(hosts):
-        share = Share(site, replace(staging, index=index))
+        share = Share(site, replace(staging, index=index, medians=medians[index]))
         world = share.with_flash(flash if flash is not None else {} if boot else share.installer.commission())
         tracer = Trace(traces[index].__setitem__) if trace else None
         border, start = Border(share.around, partial(carry, index)), first_round * world.round_slots
@@ -103,7 +107,8 @@ def play(
             for medium, rows, own in zip(media, traces, shares, strict=True)
         ]
     )
-    return Played(history, decisions, radio_rows(history, whole.airtime, decisions), whole)
+    batches = [batch for each in medians for batch in each.outbox.batches.values()]
+    return Played(history, decisions, radio_rows(history, whole.airtime, decisions), whole, batches)
 
 
 def _run(media: list[Medium], turns: Turns) -> Iterator[Decision]:

@@ -19,11 +19,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from oddspan.protocol.hostlink import Outage
+from oddspan.protocol.medians import RoundBlocks
 from oddspan.protocol.messages import NEVER
 from oddspan.protocol.radio import SAMPLE, SCAN, TELL, Firmware
-from oddspan.settings.values import Readings, to_step
+from oddspan.settings.values import Readings, no_readings, to_step
 from oddspan.sim.border import Border, NeighbourHost
 from oddspan.sim.links import LossyLinks
+from oddspan.sim.medians import SiteMedians
 from oddspan.sim.meter import Airtime, Meters
 from oddspan.sim.node import NO_STEP, WAKES, Node
 from oddspan.sim.radios import Radios
@@ -58,6 +60,7 @@ class World:
     retired: Set[int] = frozenset()
     manner: str = ""
     """The `[readings]` by which its values were read."""
+    medians: SiteMedians | None = None
 
 
 class WorldChange(NamedTuple):
@@ -102,10 +105,12 @@ class Medium:
         self._nodes: dict[int, Node] = {}
         self._populate(world)
         self._radios = Radios(self._nodes, world.links, self.border, world.meters, trace, purpose)
-        self._radios.raw = self._raw
+        self._radios.raw = self._raw  # type: ignore[assignment]
         self._radios.airtime.round = self.now // world.round_slots
         self._waiting: dict[Node, None] = {}
         self._readings: list[float] = []
+        self._raws: list[tuple[float, float, RoundBlocks | None]] = []
+        self._blocks: RoundBlocks | None = None
         self._empty = world.meters.empty()
         self._limit = 0
         self._quiet = self._renew_quiet = 0
@@ -297,6 +302,9 @@ class Medium:
                     neighbour.cap = NEVER
                 self._publish(2 * slot + 2, patient=True)
         self._close_round(end)
+        if medians := self.world.medians:
+            boot = self.world.boot
+            medians.read_out(((n.number, n.firmware or boot(n.number, n.flash)) for n in self._sensors), True)
         border.close()
         self.finished = True
 
@@ -341,6 +349,9 @@ class Medium:
         self._readings = self.world.readings(slot // self.world.round_slots).tolist()
         if self._values and self.world.resolutions is not None:
             self._radios.motions.take(self._values(slot // self.world.round_slots), self.world.resolutions)
+        self._raws, powered = [], ((node.number, node.firmware) for node in self._sensors if node.firmware)
+        if medians := self.world.medians:
+            self._blocks = medians.open_round(slot // self.world.round_slots, powered)
         self.told += [Outage(row, slot) for row in self.dark_gateways()]
 
     def _close_round(self, slot: int) -> None:
@@ -425,15 +436,18 @@ class Medium:
             elif kind == SCAN:
                 self._radios.start_scan(node, slot)
             elif kind == TELL:
-                self.told.append(node.step[2])
+                medians = self.world.medians
+                self.told.append(medians.take(node.step[2]) if medians else node.step[2])
                 resume(node, None, slot)
             else:
                 self._read_wire(node, slot)
 
-    def _raw(self, row: int) -> tuple[float, float]:
-        assert self._values and self._temperatures
-        number = self._turned // self.world.round_slots
-        return self._values(number).item(row), self._temperatures(number).item(row)
+    def _raw(self, row: int) -> tuple[float, float, RoundBlocks | None]:
+        if not self._raws:
+            number, none = self._turned // self.world.round_slots, no_readings(len(self._nodes))
+            layers = ((each or none)(number).tolist() for each in (self._values, self._temperatures))
+            self._raws = [(value, celsius, self._blocks) for value, celsius in zip(*layers, strict=True)]
+        return self._raws[row]
 
     def _read_wire(self, node: Node, slot: int) -> None:
         inbox, until = node.inbox, node.step[2]

@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 from oddspan.errors import UserError
 from oddspan.protocol.settings import Protocol, Settings
 from oddspan.sim.installer import Installer
+from oddspan.sim.medians import HostMedians
 from oddspan.sim.medium import World, WorldChange
 from oddspan.sim.world import Boot, build_world, hosts_around
 from oddspan.site.history import History
@@ -30,6 +31,7 @@ class Staging:
     events: Sequence[FaultEvent] = ()
     boot: Boot | None = None
     """Stands in for the real firmware."""
+    medians: HostMedians | None = None
 
 
 class Share:
@@ -60,6 +62,7 @@ class Share:
             rounds=staging.rounds,
             warmup=staging.warmup,
             events=staging.events,
+            medians=staging.medians,
         )
         self.around = hosts_around(site, self.world, staging.hosts, staging.cut_across)
 

@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 from oddspan.protocol.radio import Firmware
 from oddspan.protocol.settings import Settings
 from oddspan.sim.links import LossyLinks
+from oddspan.sim.medians import HostMedians, SiteMedians
 from oddspan.sim.medium import World
 from oddspan.sim.meter import Meters
 from oddspan.site.model import FaultEvent, Site
@@ -27,6 +28,7 @@ def build_world(
     rounds: int | None = None,
     warmup: int = 0,
     events: Iterable[FaultEvent] = (),
+    medians: HostMedians | None = None,
 ) -> World:
     """`events` are added to the site's own. Their slots, like the site's, are those of unstretched rounds."""
 
@@ -58,6 +60,7 @@ def build_world(
         resolutions=site.resolutions(nodes.clip(max=site.sensors - 1)),
         manner=site.gauges.manner if site.gauges else "",
         retired=frozenset(addresses[~site.in_use(nodes)].tolist()),
+        medians=SiteMedians(site, medians) if medians else None,
     )
 
 

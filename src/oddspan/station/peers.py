@@ -40,6 +40,8 @@ class RevisionInterval(NamedTuple):
     earlier_losses: tuple[int, ...] = ()
     wall_s: float = math.inf
     """By this station's clock."""
+    start_ms: int = 0
+    """When the log was made."""
 
 
 class Arrival(NamedTuple):

@@ -310,6 +310,8 @@ class PortServer:
         if not (report and (report.running or self._may_start(peer, report))):
             reply.clock = None
         if isinstance(reply, StationToHost):
+            last, start_ms = self.revision_interval.last, self.revision_interval.start_ms
+            reply.dated = (last[0].tick, last[1]) if last else (0, start_ms) if start_ms else None
             reply.hold, reply.end = peer in self.peers.apart, self.placer.end_for(peer)
 
     def _may_start(self, peer: int, report: GatewayToStation) -> bool:

@@ -116,6 +116,7 @@ class PortThread(Worker):
                 last_loss=status.last_loss,
                 earlier_losses=status.earlier_losses,
                 wall_s=wall_s(),
+                start_ms=1000 * identity.start_s,
             )
         self.port_server.revision_interval = self.port_server.revision_interval._replace(
             saving=bool(status.pair) and current

@@ -44,6 +44,7 @@ class Topic(IntEnum):
     """The neighbours that serve it in place of its parent."""
     ANSWERED = 13
     """The neighbours that have answered its knocks."""
+    MEDIANS = 14
 
 
 Notes = dict[tuple[int, int], bytes]

@@ -24,6 +24,23 @@ class Expected(NamedTuple):
     """A reading that carries an earlier version was taken under an outdated `Site.gauging`."""
 
 
+def _rewrites(before: Site, site: Site, sensors: NDArray[np.int64]) -> NDArray[np.bool_]:
+    """Whose flash this revision changes."""
+    changed: NDArray[np.bool_] = site.learning(sensors) != before.learning(sensors)
+    changed |= site.regauged(sensors)
+    return changed | (site.battery.capacity_uc != before.battery.capacity_uc)
+
+
+def revisions_made(site: Site, sensors: list[int]) -> dict[int, list[int]]:
+    """For each sensor, the revision that made each of its versions."""
+    nodes = np.array([each for each in sensors if each < site.sensors], np.int64)
+    made = {sensor: [0] for sensor in nodes.tolist()}
+    for before, each in pairwise(site.lineage()):
+        for sensor in nodes[_rewrites(before, each, nodes)].tolist():
+            made[sensor].append(each.revision)
+    return made
+
+
 class MeshConfig:
     def __init__(self, site: Site, layout: MeshLayout) -> None:
         self.revision, self.lanes, self.layout = site.revision, site.lane_count, layout
@@ -73,20 +90,13 @@ class MeshConfig:
         return Letter(expected.calibration).encode()
 
     def revisions(self, sensors: list[int]) -> dict[int, list[int]]:
-        """For each sensor, the revision that made each of its versions."""
-        nodes = np.array([each for each in sensors if each < self._site.sensors], np.int64)
-        made = {sensor: [0] for sensor in nodes.tolist()}
-        for before, each in pairwise(self._site.lineage()):
-            for sensor in nodes[self._rewrites(before, each, nodes)].tolist():
-                made[sensor].append(each.revision)
-        return made
+        return revisions_made(self._site, sensors)
 
-    @staticmethod
-    def _rewrites(before: Site, site: Site, sensors: NDArray[np.int64]) -> NDArray[np.bool_]:
-        """Whose flash this revision changes."""
-        changed: NDArray[np.bool_] = site.learning(sensors) != before.learning(sensors)
-        changed |= site.regauged(sensors)
-        return changed | (site.battery.capacity_uc != before.battery.capacity_uc)
+    def resolutions(self, sensors: Iterable[int]) -> dict[int, float]:
+        """Of those that measure."""
+        nodes = np.fromiter(sensors, np.int64)
+        nodes = nodes[self._site.measures(nodes)]
+        return dict(zip(nodes.tolist(), self._site.resolutions(nodes).tolist(), strict=True))
 
     def _work_out(self, sensors: NDArray[np.int64]) -> dict[int, Expected]:
         """A version counts the sensor's own changes, so a mesh has few however many revisions it has had."""
@@ -97,7 +107,7 @@ class MeshConfig:
             regauged = each.regauged(sensors)
             if each.battery.capacity_uc != before.battery.capacity_uc:
                 capacity_uc = float(each.battery.capacity_uc)
-            versions += self._rewrites(before, each, sensors)
+            versions += _rewrites(before, each, sensors)
             valid_from[regauged] = versions[regauged]
         gauges = site.lanes_of(sensors), site.zeros(sensors), site.resolutions(sensors)
         columns = [column.tolist() for column in (versions, *gauges)]

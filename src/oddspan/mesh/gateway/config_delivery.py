@@ -11,13 +11,14 @@ from oddspan.mesh.collect.values import Kinds
 from oddspan.mesh.config.versions import MeshConfig
 from oddspan.mesh.gateway.collector import Collector
 from oddspan.mesh.gateway.fetcher import Fetcher
+from oddspan.mesh.gateway.median_collector import MedianCollector
 
 _LETTER_ROUNDS: Final = 5
 """A letter is sent again if it has shown no effect in so many rounds."""
 
 
 class ConfigDelivery:
-    def __init__(self, config: MeshConfig, kinds: Kinds) -> None:
+    def __init__(self, config: MeshConfig, kinds: Kinds, medians: MedianCollector) -> None:
         self.config, self._kinds = config, kinds
         self._screened: set[int] = set()
         self.behind: dict[int, int] = {}
@@ -25,7 +26,7 @@ class ConfigDelivery:
         self._sent: dict[int, int] = {}
         self.lines: list[tuple[int, bytes]] = []
         """What sensors have reported to have learned in their latest period."""
-        self.fetcher = Fetcher()
+        self.fetcher = Fetcher(medians)
 
     def open(self, number: int) -> None:
         self._screened, self.behind = set(), {}

@@ -127,7 +127,7 @@ class Depositor:
 
     def _changes(self, ledger: GatewayFlash, absent: dict[int, int], unheard: list[int]) -> bytes:
         coming = replace(ledger.coming) if ledger.coming and ledger.coming.start != UNDECIDED else None
-        bare, dropped = replace(ledger, current=replace(ledger.current), coming=coming), []
+        bare, dropped = replace(ledger, current=replace(ledger.current), coming=coming, medians=None), []
         bare.fallbacks, bare.estimates, bare.wear, bare.spent = {}, b"", b"", b""
         for schedule in _schedules(bare):
             base = _base(schedule, self._bases)

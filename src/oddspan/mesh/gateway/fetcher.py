@@ -5,13 +5,14 @@ longer, so nothing is fetched twice because a station has died.
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Container, Iterable, Set
+from collections.abc import Container, Set
 from contextlib import suppress
 from typing import Final
 
 from oddspan.errors import DecodeError
 from oddspan.mesh.collect.cargo import Notes
 from oddspan.mesh.config.versions import MeshConfig
+from oddspan.mesh.gateway.median_collector import MedianCollector
 from oddspan.mesh.recorder import FIRST_TOPIC, summons_for
 from oddspan.protocol.recorded import RecordedSample, RecordedSpan, decode_samples, encode_samples
 from oddspan.protocol.wire import Fetched, Finish
@@ -37,7 +38,9 @@ _QUICK_TRIES: Final = 4
 
 
 class Fetcher:
-    def __init__(self) -> None:
+    def __init__(self, medians: MedianCollector) -> None:
+        self._medians, self._owing = medians, set[int]()
+        """Orders for medians go in the same parcels. These sensors get one in this round."""
         self._wanted: dict[int, list[int]] = {}
         """By sensor, the codes of its spans."""
         self._came: dict[tuple[int, int], bytes] = {}
@@ -57,6 +60,7 @@ class Fetcher:
 
     def take(self, number: int, notes: Notes, config: MeshConfig) -> Fetched:
         """Returns all that has come, with these notes."""
+        self._medians.take(notes, config)
         replies = [(topic, node) for topic, node in notes if topic - FIRST_TOPIC in self._lacking(node)]
         revisions = config.revisions(sorted({node for _, node in replies})) if replies else {}
         for topic, node in replies:
@@ -106,23 +110,27 @@ class Fetcher:
         return [sensor for sensor in self._wanted if sensor in own and sensor not in missing]
 
     def order(self, sensor: int) -> tuple[int, ...]:
-        return tuple(
-            code for code in self._lacking(sensor) if code != self._summoned or sensor in self.adrift
-        )
+        medians = (self._medians.order(sensor),) if sensor in self._owing else ()
+        return *self._spans(sensor), *medians
+
+    def _spans(self, sensor: int) -> list[int]:
+        return [code for code in self._lacking(sensor) if code != self._summoned or sensor in self.adrift]
 
     def due(self, number: int, own: Set[int], missing: Container[int]) -> set[int]:
         """The sensors that should get an order now. One that is missing gets it when it is back."""
         short, long, under_way = list[int](), list[int](), 0
         for sensor in self._reached(own, missing):
-            if order := self.order(sensor):
+            if order := self._spans(sensor):
                 is_long = any(RecordedSpan.of(code).length > 1 for code in order)
                 if self._ordered.get(sensor, (0, 0))[0] > number:
                     under_way += is_long
                 else:
                     (long if is_long else short).append(sensor)
-        return {*short[:_MOST_ORDERS], *long[: max(0, _MOST_LONG - under_way)]}
+        self._owing = self._medians.due(number, own, missing)
+        return {*short[:_MOST_ORDERS], *long[: max(0, _MOST_LONG - under_way)], *self._owing}
 
-    def note_sent(self, number: int, sensors: Iterable[int]) -> None:
-        for sensor in sensors:
+    def note_sent(self, number: int, sensors: Set[int]) -> None:
+        self._medians.note_sent(number, sensors & self._owing)
+        for sensor in sensors & self.wanted:
             tries = self._ordered.get(sensor, (0, 0))[1] + 1
             self._ordered[sensor] = number + (_REPLY_ROUNDS << max(0, tries - _QUICK_TRIES)), tries

@@ -24,6 +24,7 @@ from oddspan.mesh.gateway.config_delivery import ConfigDelivery
 from oddspan.mesh.gateway.earshot import Earshot
 from oddspan.mesh.gateway.inbox import is_legible
 from oddspan.mesh.gateway.logbook import Logkeeper
+from oddspan.mesh.gateway.median_collector import MedianCollector
 from oddspan.mesh.gateway.mends import Mends
 from oddspan.mesh.gateway.served import ServedSensors
 from oddspan.mesh.gateway.shifts import GatewayFlash, Shifts
@@ -82,7 +83,8 @@ class Gateway:
     ) -> None:
         self._charge = ServedSensors(surveys, configs.current.layout, row, ledger)
         graph, self._logkeeper = self.shifts.graph, Logkeeper(ledger.logbook)
-        self._configs, self._post = configs, ConfigDelivery(configs.current, kinds)
+        self._medians = MedianCollector(ledger.medians, graph.timetable.round_slots)
+        self._configs, self._post = configs, ConfigDelivery(configs.current, kinds, self._medians)
         self.link = Link(graph.addresses[graph.root], graph.timetable)
         self.link.synced = None
         self._row, self._kinds = graph.row, kinds
@@ -263,7 +265,9 @@ class Gateway:
         in_time = link.now < link.timetable.round_slots  # An exchange can take a short round's last slot.
         self.collector.is_asked = self._is_asked if answer.mending and in_time else None
         if in_time:
-            yield TELL, link.base + link.now, replace(answer, custody=self._charge.custody(link.round))
+            custody = self._charge.custody(link.round)
+            yield TELL, link.base + link.now, replace(answer, custody=custody, medians=self._medians.came)
+            self._medians.note_told()
 
     @property
     def _gateways(self) -> int:
@@ -502,6 +506,7 @@ class Gateway:
         self._earshot.close_round(collector.has_heard, self.absences.since)
         self._post.fetcher.take(link.round, collector.cargo.notes, self._post.config)
         self._post.fetcher.review(link.round, finish, self.absences.own, self.absences.since)
+        self._medians.review(link.round, self.absences.own, self._post.config)
         if self._charge.may_mend(link.round):
             self._mends.review(
                 link.round, collector.standing, collector.detoured, self.absences.since, collector.traffic

@@ -19,6 +19,7 @@ from oddspan.mesh.config.versions import MeshConfig
 from oddspan.mesh.gateway.cuts import Cuts
 from oddspan.mesh.gateway.dropouts import Dropouts
 from oddspan.mesh.gateway.logbook import Logbook
+from oddspan.mesh.gateway.median_collector import MedianLedger
 from oddspan.mesh.gateway.penalties import BLOCKED_HOPS, Penalties
 from oddspan.mesh.notes import SeatTrouble, receipt_for
 from oddspan.mesh.planner import fallback, schedule
@@ -170,6 +171,7 @@ class GatewayFlash(Struct, array_like=True):
     """From each battery, by address."""
     logbook: Logbook = field(default_factory=Logbook)
     foreign_sensors: set[int] = set()
+    medians: MedianLedger | None = None
 
 
 def _record(shape: tuple[int, ...]) -> np.dtype[np.void]:

@@ -14,6 +14,7 @@ from msgspec import Struct
 from oddspan.protocol.hostlink import Mark
 from oddspan.runtime.files import write_whole
 from oddspan.sim import installer
+from oddspan.sim.medians import KeptMedians
 from oddspan.sim.medium import Medium, World
 from oddspan.site.history import History
 
@@ -47,6 +48,7 @@ class Checkpoint(Struct, frozen=True):
     """The log whose rounds `slot` counts. Empty in an older checkpoint."""
     last_loss: int | None = None
     """That log's, as the host knew it. None in an older checkpoint."""
+    medians: KeptMedians = KeptMedians()
 
     @classmethod
     def of(

@@ -3,21 +3,24 @@
 import asyncio
 import time
 from abc import ABC, abstractmethod
+from contextlib import suppress
 from pathlib import Path
 from typing import Final
 
 import numpy as np
+from msgspec import structs
 
 from oddspan.errors import DecodeError, UserError
 from oddspan.net.config import Address, Cluster, Role, host_index, host_name
 from oddspan.net.transport import Endpoint, Handler
 from oddspan.protocol.health import Gauge, HostHealth, single_parents
 from oddspan.protocol.hostlink import Heard, HostToStation, Outage, Plays, StationToHost
-from oddspan.protocol.messages import NEVER
+from oddspan.protocol.messages import NEVER, REPORT_S
 from oddspan.protocol.radio import EXCHANGE_SLOTS
 from oddspan.protocol.wire import Answer
 from oddspan.sim.border import Border, Crossing
 from oddspan.sim.host.pages import gather_pages
+from oddspan.sim.medians import HostMedians
 from oddspan.sim.medium import Medium, WorldChange
 from oddspan.sim.meter import PER_UC, Airtime
 from oddspan.sim.outputs import MeterTotals, start_part
@@ -43,6 +46,7 @@ class Host(ABC):
     def __init__(self, cluster: Cluster, site: Site, index: int) -> None:
         self._cluster, self._site, self._index = cluster, site, index
         self._stations = cluster.station_names[:1] if cluster.lockstep else cluster.station_names
+        self._medians = HostMedians()
         self._staging = Staging(
             cluster.protocol,
             len(cluster.host_addresses),
@@ -51,6 +55,7 @@ class Host(ABC):
             cluster.seed,
             cluster.rounds,
             cluster.warmup,
+            medians=self._medians,
         )
         self._gateways: set[int] = set()
         """Under any revision that it knows."""
@@ -124,6 +129,7 @@ class Host(ABC):
     def _reply(self, station: str, reply: StationToHost) -> None:
         if any(gateway not in self._gateways for gateway, _, _ in reply.words):
             raise DecodeError("words for another host's gateway")
+        self._medians.outbox.forget(reply.archived)
         self._hear_station(station, reply)
         self._wake.set()
 
@@ -188,7 +194,8 @@ class Host(ABC):
 
     def _report(self, report: HostToStation) -> None:
         self._reported = report
-        self._endpoint.send_all(self._stations, report)
+        medians = self._medians.outbox.due(time.monotonic())
+        self._endpoint.send_all(self._stations, structs.replace(report, medians=medians))
 
 
 class LockstepHost(Host):
@@ -227,6 +234,11 @@ class LockstepHost(Host):
                 await asyncio.sleep(0)
             if not self._medium.finished:
                 await self._change()
+        while self._medians.outbox.batches:
+            if medians := self._medians.outbox.due(time.monotonic()):
+                self._endpoint.send_all(self._stations, HostToStation(self._medium.now, medians=medians))
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self._change(), REPORT_S)
         MeterTotals.of(self._medium.world, airtime, None, *self._share.turns).save(self._folder)
         # Closing a socket on which a peer still writes could lose what was last sent on it.
         while self._medium.grant <= self._end or any(
@@ -246,7 +258,7 @@ class LockstepHost(Host):
             self._medium.deliver(gateway, slot, word)
 
     def _station_down(self, station: str) -> None:
-        self._lose(station, self._medium.grant <= self._end)
+        self._lose(station, self._medium.grant <= self._end or bool(self._medians.outbox.batches))
 
     def _neighbour_down(self, name: str) -> None:
         neighbour = self._border.neighbours.get(host_index(name))

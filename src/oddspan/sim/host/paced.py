@@ -33,6 +33,7 @@ from typing import Final
 from msgspec import structs
 
 from oddspan.errors import DecodeError, UserError
+from oddspan.log.calendar import Dated
 from oddspan.net.config import Cluster, host_index, host_name
 from oddspan.net.transport import beats_of, stretch
 from oddspan.protocol.client import PortClient
@@ -53,6 +54,7 @@ from oddspan.sim.host.host import Host
 from oddspan.sim.host.marks import Marks
 from oddspan.sim.host.pace import Pace, most_lag_slots
 from oddspan.sim.host.tally import FileTallies
+from oddspan.sim.medians import KeptMedians
 from oddspan.sim.medium import Medium, WorldChange
 from oddspan.sim.share import Share
 from oddspan.site.history import SiteRevision
@@ -94,6 +96,7 @@ class PacedHost(Host):
         super().__init__(cluster, site, index)
         self._client = PortClient[StationToHost](site, KeptRevisions(folder))
         self._client.log, self._new_log = log, ""
+        self._medians.dated = None
         self._folder, self._follower = folder, self._client.follower
         self._history = self._follower.history
         """The revisions that it has prepared for."""
@@ -140,6 +143,7 @@ class PacedHost(Host):
         self._recommissioned = current is not None and flash is None
         former = usable.lasting_flash if usable else {}
         self._world = share.with_flash(flash or share.installer.recommission(former))
+        self._medians.restore(usable.medians if usable else KeptMedians())
         self._marks.held = list(usable.marks) if usable and (flash or former) else []
         self._around, self._latest, self._changes = dict(share.around), share, list[WorldChange]()
         self._saved_slot = current.slot if current else 0
@@ -315,7 +319,8 @@ class PacedHost(Host):
             self._gauge.record.dump(),
             self._marks.held,
         )
-        return structs.replace(checkpoint, log=self._client.log, last_loss=self._client.last_loss)
+        client, medians = self._client, self._medians.kept()
+        return structs.replace(checkpoint, log=client.log, last_loss=client.last_loss, medians=medians)
 
     def _report(self, report: HostToStation) -> None:
         super()._report(self._stamped(report))
@@ -409,6 +414,9 @@ class PacedHost(Host):
         in_step = max(self._saved_slot, self._lived) <= start <= slot < latest
         rebooting = self._running or not in_step
         self._booted = slot = max(slot, self._lived) if rebooting else start
+        if self._cluster.speed == 1:
+            age_ms = slot % world.round_slots * 1000 // SLOTS_PER_SECOND
+            self._medians.dated = Dated(slot // world.round_slots, round(1000 * wall_s()) - age_ms)
         if rebooting:
             log.info("rebooting every node in round %d", slot // world.round_slots)
             self._gauge.reboot(slot // world.round_slots)
@@ -515,12 +523,20 @@ class PacedHost(Host):
             self._notices.append((station, reply))
             self._informed = False
         self._client.hear(station, reply)
+        if reply.dated:
+            self._follow_dates(Dated(*reply.dated), reply)
         if self._running:
             if revisions := lent(self._history, reply):
                 self._repeat(station, revisions)
             if self._follows(station):
                 self._pace.hear(reply.pace)
             self._heed(reply.words)
+
+    def _follow_dates(self, dated: Dated, reply: StationToHost) -> None:
+        """In real time, only a round since its start tells how long time stood still before that."""
+        since = self._booted // self._world.round_slots if self._cluster.speed == 1 else -1
+        if dated.round > since and (reply.leads or not self._medians.dated):
+            self._medians.dated = dated
 
     def _heed(self, new: Words) -> None:
         """Of the words that have waited while another station was obeyed, only this round's still count."""

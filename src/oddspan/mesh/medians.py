@@ -1,0 +1,168 @@
+"""A sensor's part in the archive: the open block's readings in RAM, and a week of medians in flash.
+
+In its turn it sends the last day's medians as a note, which nobody confirms. Its gateway knows the turns, and
+orders what has not come. So the sensor need not remember what it has sent.
+"""
+
+from array import array
+from collections import Counter
+from collections.abc import Sequence
+from typing import Final
+
+import numpy as np
+from msgspec import Struct
+
+from oddspan.detect.bits import Reader, Writer
+from oddspan.medians.rule import CELSIUS_STEP, MOST_STEPS, half_steps
+from oddspan.mesh.config.letters import Calibration
+from oddspan.mesh.median_notes import DAY_BLOCKS, KEPT_BLOCKS, MedianNote, SensorMedian, Turns, ordered_after
+from oddspan.protocol.medians import MedianGap, RoundBlocks
+
+_NOTE_BYTES: Final = 64
+"""A note of so many fits a cell beside the round's values."""
+_FRESH_READINGS: Final = 128
+_PACKED_BYTES: Final = 1800
+"""Any 480 numbers of 32 bits fit in so many, as do any 500 different ones with however many copies."""
+_MEDIAN_BYTES: Final = 12
+
+
+class StepCounts:
+    """A block's steps without their order. Sorted and counted, they take a few bits each."""
+
+    __slots__ = ("_fresh", "_packed")
+
+    def __init__(self) -> None:
+        self._fresh, self._packed = array("i"), b""
+
+    @property
+    def size(self) -> int:
+        return _FRESH_READINGS * self._fresh.itemsize + len(self._packed)
+
+    def add(self, steps: int) -> bool:
+        """Returns whether it had room."""
+        if len(self._fresh) < _FRESH_READINGS and -(2**31) <= steps < 2**31:
+            self._fresh.append(steps)
+            return True
+        counts, out = self._counts(), Writer()
+        counts[steps] += 1
+        out.rising(counts)
+        out.rice([counts[each] - 1 for each in sorted(counts)])
+        self._fresh, self._packed = array("i"), out.to_bytes()
+        return len(self._packed) <= _PACKED_BYTES
+
+    def _counts(self) -> Counter[int]:
+        counts = Counter(self._fresh)
+        if self._packed:
+            distinct = (source := Reader(self._packed)).rising()
+            for steps, copies in zip(distinct, source.rice(len(distinct)), strict=True):
+                counts[steps] += copies + 1
+        return counts
+
+    def median(self) -> int | None:
+        """In half steps."""
+        steps = [*self._counts().elements()] if self._packed else self._fresh
+        return int(half_steps(np.array(steps, np.float64)[:, None])[0]) if steps else None
+
+
+class MedianFlash(Struct, array_like=True):
+    resolution: float
+    """As installed. A calibration has its own."""
+    medians: list[SensorMedian] = []
+    read_out: int | None = None
+    """The last block that was taken by cable."""
+
+
+class MedianKeeper:
+    __slots__ = ("_block", "_celsius", "_flash", "_next", "_order", "_turn", "_turns", "_values", "_versions")
+
+    def __init__(self, flash: MedianFlash, round_slots: int) -> None:
+        self._flash, self._turns = flash, Turns.of(round_slots)
+        self._next, self._block = 0, 0
+        """The round that it expects, and the block of the one before."""
+        self._versions: tuple[int, int] | None = None
+        """The first and the last under which it has read the open block. None if that has its row."""
+        self._values, self._celsius = StepCounts(), StepCounts()
+        self._turn = -1
+        self._order: int | None = None
+
+    @property
+    def size(self) -> int:
+        """In bytes."""
+        return self._values.size + self._celsius.size + _MEDIAN_BYTES * len(self._flash.medians)
+
+    def take(
+        self, value: float, celsius: float, blocks: RoundBlocks, calibration: Calibration | None
+    ) -> None:
+        """Call this in every round that it samples. Either figure may be NaN."""
+        number, before, block, after = blocks
+        version, step = (
+            (calibration.version, calibration.resolution) if calibration else (0, self._flash.resolution)
+        )
+        is_next = number == self._next and before == self._block
+        if not (is_next and block == before and number):
+            self._begin(blocks, version, is_whole=is_next or not number)
+        self._next, self._block = number + 1, block
+        if not (step and self._versions):
+            return
+        if version != self._versions[1]:
+            self._versions = self._versions[0], version
+        if abs(steps := value / step) < MOST_STEPS and not (
+            self._values.add(round(steps))
+            and (celsius != celsius or self._celsius.add(round(celsius / CELSIUS_STEP)))
+        ):
+            self._keep(SensorMedian(block, version, gap=MedianGap.NO_ROOM))
+        elif after != block:
+            self._keep(self._median(self._versions))
+
+    def _begin(self, blocks: RoundBlocks, version: int, is_whole: bool) -> None:
+        """A round that it has missed costs that round's block. Time goes back only if rounds are replayed."""
+        medians = self._flash.medians
+        while medians and medians[-1].block > blocks.block:
+            medians.pop()
+        if not is_whole and (not medians or medians[-1].block < blocks.before):
+            gap = MedianGap.NO_CLOCK if self._next else MedianGap.RESTARTED
+            self._keep(SensorMedian(blocks.before, version, gap=gap))
+        self._values, self._celsius = StepCounts(), StepCounts()
+        self._versions = None if medians and medians[-1].block == blocks.block else (version, version)
+
+    def _median(self, versions: tuple[int, int]) -> SensorMedian:
+        head = self._block, versions[0], versions[1] - versions[0]
+        if (value := self._values.median()) is None:
+            return SensorMedian(*head, MedianGap.NO_READING)
+        return SensorMedian(*head, MedianGap.NONE, value, self._celsius.median())
+
+    def _keep(self, median: SensorMedian) -> None:
+        self._flash.medians[:] = *self._flash.medians[1 - KEPT_BLOCKS :], median
+        self._versions, self._values, self._celsius = None, StepCounts(), StepCounts()
+
+    def order(self, codes: Sequence[int]) -> list[int]:
+        """Takes its own out of a parcel's orders, and returns the others."""
+        self._order = next((code for code in codes if code < 0), self._order)
+        return [code for code in codes if code >= 0]
+
+    def note(self, sensor: int, number: int) -> bytes | None:
+        """Call this in each round in which it can be heard."""
+        if self._turn < number:
+            self._turn = self._turns.next(sensor, number)
+        medians, order, self._order = self._flash.medians, self._order, None
+        if order is not None:
+            first = self._place_after(ordered_after(order))
+        elif number == self._turn and medians:
+            first = max(0, len(medians) - DAY_BLOCKS)
+        else:
+            return None
+        is_owed = first > self._place_after(self._flash.read_out)
+        since, stop = medians[first - 1].block if is_owed else None, len(medians)
+        while len(body := MedianNote(medians[first:stop], since, stop < len(medians)).encode()) > _NOTE_BYTES:
+            stop -= 1
+        return body
+
+    def _place_after(self, block: int | None) -> int:
+        return 0 if block is None else sum(each.block <= block for each in self._flash.medians)
+
+    def read_out(self) -> tuple[MedianNote, SensorMedian | None]:
+        """By cable: all that has not been read out before, and the median of the open block so far."""
+        flash = self._flash
+        note = MedianNote(flash.medians[self._place_after(flash.read_out) :], flash.read_out)
+        flash.read_out = flash.medians[-1].block if flash.medians else None
+        return note, self._median(self._versions) if self._versions else None

@@ -1,0 +1,150 @@
+"""The host's part in the archive: the sensors' calendar, and their notes made into batches.
+
+A real sensor's slot clock tells it the date. Here rounds are dated by a file, or stand still while no host
+runs, so the medium tells a sensor that has the slot clock in which block its round lies.
+
+Twice the host reads the sensors' flash out by cable, as the radios have no time for it: when the readings
+end, and each day of a file whose records are slower than the rounds. Such a file plays a day in minutes.
+The radios still carry a day's medians in each day of their own time, so the meters show a real mesh's cost.
+"""
+
+from collections.abc import Iterable, Iterator, Mapping
+from datetime import UTC, datetime
+from typing import Final
+
+import numpy as np
+from msgspec import Struct, structs
+
+from oddspan.api.times import readings_ms, unix_ms
+from oddspan.log.calendar import Dated
+from oddspan.medians.outbox import MedianOutbox
+from oddspan.medians.rule import CELSIUS_STEP, in_unit
+from oddspan.mesh.config.versions import revisions_made
+from oddspan.mesh.median_notes import DAY_BLOCKS, KEPT_BLOCKS, MedianNote, SensorMedian
+from oddspan.mesh.sensor import Sensor
+from oddspan.protocol.medians import BLOCK_MS, MedianBatch, MedianGap, MedianRow, RoundBlocks, in_batches
+from oddspan.protocol.radio import Firmware
+from oddspan.protocol.wire import Answer
+from oddspan.site.model import Site
+
+START_TIME: Final = datetime(2027, 1, 1, tzinfo=UTC)
+"""Of a run whose readings have no times. Fixed, so that a repeated run repeats its files byte for byte."""
+BATCH_ROUNDS: Final = 40
+"""A batch costs the stations a write to disk, so rows wait for so long at most."""
+_LONG_AGO: Final = -(2**40)
+
+
+class KeptMedians(Struct, frozen=True):
+    """In a host's checkpoint, beside the gateways' ledgers that count these as handed on."""
+
+    batches: list[MedianBatch] = []
+    begun: list[int] = []
+
+
+class HostMedians:
+    """What outlasts a revision."""
+
+    def __init__(self) -> None:
+        self.dated: Dated | None = Dated(0, unix_ms(START_TIME))
+        """A round and its time, for readings that have none."""
+        self.restore(KeptMedians())
+
+    def restore(self, kept: KeptMedians) -> None:
+        self.outbox, self.rows = MedianOutbox(kept.batches), list[MedianRow]()
+        self.begun = [*kept.begun]
+        """By revision, the block in which it came into force."""
+
+    def kept(self) -> KeptMedians:
+        return KeptMedians([*self.outbox.batches.values(), *in_batches(self.rows)], [*self.begun])
+
+    def cut_batches(self) -> None:
+        self.outbox.add(in_batches(self.rows))
+        self.rows = []
+
+
+class SiteMedians:
+    """For a medium, under one revision."""
+
+    def __init__(self, site: Site, host: HostMedians) -> None:
+        self._site, self._host = site, host
+
+    def open_round(self, number: int, powered: Iterable[tuple[int, Firmware]]) -> RoundBlocks | None:
+        """None while nobody has told the host the date."""
+        site, begun = self._site, self._host.begun
+        blocks = self._blocks(number)
+        begun += [blocks.block if begun and blocks else _LONG_AGO] * (site.revision + 1 - len(begun))
+        if not blocks:
+            return None
+        if site.interval_s > site.round_seconds and blocks.before // DAY_BLOCKS != blocks.block // DAY_BLOCKS:
+            self.read_out(powered, is_last=False)
+        elif not number % BATCH_ROUNDS:
+            self._host.cut_batches()
+        return blocks
+
+    def _blocks(self, number: int) -> RoundBlocks | None:
+        site, dated, blocks = self._site, self._host.dated, []
+        for each in number - 1, number, number + 1:
+            if (time_ms := readings_ms(site, each)) is None:
+                if not dated:
+                    return None
+                time_ms = dated.time_ms + (each - dated.round) * round(1000 * site.round_seconds)
+            blocks.append(time_ms // BLOCK_MS)
+        return RoundBlocks(number, *blocks)
+
+    def take(self, message: object) -> object:
+        """Takes the medians out of a gateway's message."""
+        if not (isinstance(message, Answer) and message.medians):
+            return message
+        self._add({sensor: MedianNote.decode(body) for sensor, body in message.medians.items()}, rank=1)
+        return structs.replace(message, medians={})
+
+    def read_out(self, sensors: Iterable[tuple[int, Firmware]], is_last: bool) -> None:
+        """A block that the readings' end cuts short ranks low, as a next download may add to it."""
+        found = {
+            n: each.medians.read_out() for n, each in sensors if isinstance(each, Sensor) and each.medians
+        }
+        self._add({sensor: note for sensor, (note, _) in found.items()}, rank=1)
+        if is_last:
+            self._add({sensor: MedianNote([last]) for sensor, (_, last) in found.items() if last}, rank=0)
+        self._host.cut_batches()
+
+    def _add(self, notes: Mapping[int, MedianNote], rank: int) -> None:
+        """A sensor hears of a revision late, so only the host can tell which of its blocks that has cut."""
+        begun, made = self._host.begun, revisions_made(self._site, [*notes])
+        sensors = np.array([*made], np.int64)
+        steps = {sensor: dict[int, float]() for sensor in made}
+        regaugings = {sensor: list[int]() for sensor in made}
+        for site in self._site.lineage():
+            own = sensors[site.measures(sensors)]
+            for sensor, step in zip(own.tolist(), site.resolutions(own).tolist(), strict=True):
+                steps[sensor][site.revision] = step
+            for sensor in sensors[site.regauged(sensors)].tolist():
+                regaugings[sensor].append(site.revision)
+        for sensor, revisions in made.items():
+            for median, own_rank in _with_skipped(notes[sensor], rank):
+                spanned = revisions[median.version :][: median.letters + 1]
+                if len(spanned) > median.letters and spanned[0] in steps[sensor]:
+                    later = (each for each in regaugings[sensor] if each > spanned[0])
+                    if any(each <= spanned[-1] or begun[each] <= median.block for each in later):
+                        median, own_rank = median._replace(gap=MedianGap.REVISED), 0
+                    self._host.rows.append(
+                        _row(sensor, median, spanned[0], steps[sensor][spanned[0]], own_rank)
+                    )
+
+
+def _with_skipped(note: MedianNote, rank: int) -> Iterator[tuple[SensorMedian, int]]:
+    """A sensor that was away has a gap only for the last block of that time. It stands for a week of them."""
+    since = note.since
+    for median in note.medians:
+        if since is not None and median.gap in (MedianGap.RESTARTED, MedianGap.NO_CLOCK):
+            for skipped in range(max(since + 1, median.block - KEPT_BLOCKS), median.block):
+                yield median._replace(block=skipped), 0
+        since = median.block
+        yield median, rank
+
+
+def _row(sensor: int, median: SensorMedian, revision: int, step: float, rank: int) -> MedianRow:
+    if median.gap:
+        return MedianRow(sensor, median.block, None, None, revision, median.gap, rank)
+    celsius = None if median.celsius is None else in_unit(median.celsius, CELSIUS_STEP)
+    return MedianRow(sensor, median.block, in_unit(median.value, step), celsius, revision, rank=rank)
