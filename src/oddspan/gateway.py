@@ -16,12 +16,14 @@ from msgspec import structs
 from oddspan.detect.query import Query
 from oddspan.detect.summary import encode_summary, summarize
 from oddspan.errors import UserError
+from oddspan.medians.wired import GatewayMedians, TakenRound
 from oddspan.net.config import load_cluster
 from oddspan.net.transport import Handler, stretch
 from oddspan.net.uplink import Uplink
 from oddspan.protocol.client import PortClient
 from oddspan.protocol.kept import KeptGauges, KeptNames, KeptRevisions
 from oddspan.protocol.messages import LEAD_ROUNDS, REPORT_S, GatewayToStation, Saved, StationToGateway
+from oddspan.protocol.names import RoundName
 from oddspan.protocol.revisions import lent
 from oddspan.protocol.wire import Answer, Ask, Finish, roll_of
 from oddspan.readings.temperatures import plausible
@@ -58,7 +60,7 @@ class Port:
         self._client = PortClient[StationToGateway](site, KeptRevisions(folder), self._names.names)
         self._plan: list[bytes] = []
         """That of the last Finish, if any."""
-        self._wired = WiredSensors()
+        self._wired, self._medians = WiredSensors(), GatewayMedians(folder)
         self._adopt(self._client.follower.history.site)
         self._zero_s: float | None = None
         """The steady time of slot 0, once a station has told the clock."""
@@ -105,6 +107,7 @@ class Port:
 
     async def __aexit__(self, *_: object) -> None:
         await self._uplink.close()
+        await asyncio.to_thread(self._medians.close)
 
     @property
     def clock(self) -> int:
@@ -165,6 +168,9 @@ class Port:
             self._adopt(site)
         if (self.clock, round) != self._taken:
             self._taken, self._reports = (self.clock, round), self._wired.take(round, heard, valid, celsius)
+            began_ms = 1000 * time.time() - (self.slot - round * site.round_slots) * 1000 / SLOTS_PER_SECOND
+            warmth, name = np.broadcast_to(celsius, valid.shape), RoundName(self.clock, round)
+            self._medians.take(TakenRound(name, int(began_ms), site, self._digest, heard, valid, warmth))
             memory = self._wired.memory
             if round % (1 + len(memory.learners) // LEARNERS_PER_ROUND) == 0:
                 self._gauges.keep(memory, self._name_of)
@@ -235,6 +241,7 @@ class Port:
             report = GatewayToStation(self.slot, self._zero_s is not None, told, revisions=[*revisions])
             report.sent_ms = sent_ms = int(1000 * steady_s())
             report.not_before_ms = {station: sent_ms + lead_ms for station, lead_ms in self._leads_ms.items()}
+            report.medians = self._medians.due()
             if report.running:
                 age_ms = report.slot % self.site.round_slots * 1000 // SLOTS_PER_SECOND
                 report.began, report.saved = (age_ms, round(1000 * time.time()) - age_ms), self._saved
@@ -264,6 +271,8 @@ class Port:
         if self._zero_s is not None:
             client.follower.due_by(self._next_round + LEAD_ROUNDS)
         client.keep_revisions()
+        if reply.leads and not reply.more:
+            self._medians.hear(client.follower.history, reply)
         if (revisions := lent(client.follower.history, reply)) or reply.revisions or reply.kept:
             self._report([], revisions)
 

@@ -6,15 +6,18 @@ sensors, which outrank the first. Batches stay for a week after they are saved, 
 """
 
 import sqlite3
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
+from itertools import islice
 from typing import Final
 
 import numpy as np
 from msgspec import msgpack
 from numpy.typing import NDArray
 
+from oddspan.medians.outbox import WINDOW, MedianOutbox
 from oddspan.medians.rule import Floats, rows_of
 from oddspan.protocol.medians import BLOCK_MS, MedianBatch, MedianRow, in_batches
+from oddspan.protocol.messages import StationToGateway
 from oddspan.site.history import History
 from oddspan.site.model import Site
 
@@ -27,11 +30,31 @@ SAVED_S: Final = 7 * 86400.0
 _MOST_WAIT_S: Final = 3600.0
 _CHUNK_CELLS: Final = 1 << 22
 _CELL: Final = np.dtype([("value", "<f8"), ("celsius", "<f8")])
-_TABLES: Final = (
-    "median_columns (number INTEGER PRIMARY KEY, sensor TEXT UNIQUE)",
-    "median_rounds (time_ms INTEGER, digest BLOB, cells BLOB, PRIMARY KEY (time_ms, digest))",
-    "median_blocks (block INTEGER PRIMARY KEY, bytes INTEGER, touched_s REAL, due_s REAL, made INTEGER, ranks BLOB)",
-    "median_batches (serial INTEGER PRIMARY KEY, digest BLOB UNIQUE, under BLOB, body BLOB, saved_s REAL)",
+_SCHEMA: Final = """
+CREATE TABLE IF NOT EXISTS median_columns (number INTEGER PRIMARY KEY, sensor TEXT UNIQUE);
+CREATE TABLE IF NOT EXISTS median_rounds (time_ms INTEGER, under BLOB, cells BLOB, UNIQUE (time_ms, under));
+CREATE TABLE IF NOT EXISTS median_blocks (
+    block INTEGER PRIMARY KEY, bytes INTEGER, touched_s REAL, due_s REAL, wait_s REAL, ranks BLOB
+);
+CREATE INDEX IF NOT EXISTS median_news ON median_blocks (block) WHERE due_s IS NOT NULL;
+CREATE TABLE IF NOT EXISTS median_batches (
+    serial INTEGER PRIMARY KEY, digest BLOB UNIQUE, under BLOB, saved_in TEXT, saved_s REAL, body BLOB
+)
+"""
+"""`under` is a revision's digest."""
+_TOUCH: Final = """
+INSERT INTO median_blocks VALUES (:block, :bytes, :now_s, :now_s, 0, x'') ON CONFLICT (block)
+DO UPDATE SET bytes = bytes + :bytes, touched_s = :now_s, due_s = coalesce(due_s, :now_s + wait_s)
+"""
+_DUE: Final = f"""
+SELECT block, wait_s, ranks FROM median_blocks INDEXED BY median_news
+WHERE due_s IS NOT NULL AND (due_s <= :now_s OR touched_s > :now_s) AND (
+    block < (SELECT max(block) FROM median_blocks)
+    OR max((block + 1) * {BLOCK_MS // 1000}, touched_s) + {QUIET_S} <= :now_s
+)
+"""
+_ROUNDS: Final = (
+    f"FROM median_rounds WHERE time_ms >= :block * {BLOCK_MS} AND time_ms < (:block + 1) * {BLOCK_MS}"
 )
 
 
@@ -42,11 +65,14 @@ class MedianBook:
     their numbers out again.
     """
 
-    def __init__(self, db: sqlite3.Connection) -> None:
-        self._db = db
-        for table in _TABLES:
-            db.execute(f"CREATE TABLE IF NOT EXISTS {table}")
-        self._column_of: dict[str, int] = dict(db.execute("SELECT sensor, number FROM median_columns"))
+    def __init__(self, db: sqlite3.Connection, kept_bytes: int = KEPT_BYTES) -> None:
+        self._db, self._kept_bytes, self._outbox = db, kept_bytes, MedianOutbox()
+        for statement in _SCHEMA.split(";"):
+            db.execute(statement)
+        self._named: tuple[Site, NDArray[np.int64]] | None = None
+        self._column_of: dict[str, int] = dict(
+            db.execute("SELECT sensor, number FROM median_columns ORDER BY number")
+        )
         self._seated: tuple[Site, NDArray[np.int64], NDArray[np.int64]] | None = None
 
     def take(
@@ -61,7 +87,7 @@ class MedianBook:
     ) -> None:
         """A round's readings of these sensors. They are added to any that it has of that round."""
         columns, key = self._columns(site, sensors), (time_ms, digest)
-        sql = "SELECT cells FROM median_rounds WHERE (time_ms, digest) = (?, ?)"
+        sql = "SELECT cells FROM median_rounds WHERE (time_ms, under) = (?, ?)"
         (before,) = self._db.execute(sql, key).fetchone() or (b"",)
         cells = _cells(before, len(self._column_of))
         for layer, new in ("value", values), ("celsius", celsius):
@@ -69,11 +95,8 @@ class MedianBook:
             cells[layer][columns] = np.where(np.isnan(held), new, held)
         if (body := cells.tobytes()) != before:
             self._db.execute("REPLACE INTO median_rounds VALUES (?, ?, ?)", (*key, body))
-            self._db.execute(
-                "INSERT INTO median_blocks VALUES (?1, ?2, ?3, ?3, 0, x'') ON CONFLICT DO UPDATE SET"
-                " bytes = bytes + ?2, touched_s = ?3, due_s = coalesce(due_s, ?3 + min(?4 * (1 << 2 * min(made - 1, 8)), ?5))",
-                (time_ms // BLOCK_MS, len(body) - len(before), now_s, QUIET_S, _MOST_WAIT_S),
-            )
+            added = {"block": time_ms // BLOCK_MS, "bytes": len(body) - len(before), "now_s": now_s}
+            self._db.execute(_TOUCH, added)
 
     def _columns(self, site: Site, sensors: NDArray[np.int64]) -> NDArray[np.int64]:
         if not (self._seated and self._seated[0] is site and np.array_equal(self._seated[1], sensors)):
@@ -84,78 +107,78 @@ class MedianBook:
             self._seated = site, sensors, np.array([known[name] for name in names], np.int64)
         return self._seated[2]
 
-    def close_blocks(self, history: History, now_s: float) -> bool:
-        """Makes batches of the rows that are due. Returns whether it has made any."""
-        sql = (
-            "SELECT block, ranks FROM median_blocks WHERE (due_s <= ?1 OR touched_s > ?1) AND due_s IS NOT NULL AND"
-            " (block < (SELECT max(block) FROM median_blocks) OR ((block + 1) * ?2 <= ?1 AND touched_s + ?3 <= ?1))"
-        )
-        if not (due := self._db.execute(sql, (now_s, BLOCK_MS // 1000, QUIET_S)).fetchall()):
-            return False
-        batches = in_batches(row for block, ranks in due for row in self._news(history, block, ranks))
-        self._db.executemany(
-            "INSERT OR IGNORE INTO median_batches VALUES (NULL, ?, ?, ?, NULL)",
-            ((each.digest, history.digests[_latest(each)], msgpack.encode(each)) for each in batches),
-        )
-        self._prune(now_s)
-        return bool(batches)
-
-    def _news(self, history: History, block: int, kept: bytes) -> list[MedianRow]:
-        """The block's rows, but for those that it has made before."""
-        ranks = np.full(len(self._column_of), -1, "<i4")
-        ranks[: len(kept) // ranks.itemsize] = np.frombuffer(kept, ranks.dtype)
-        rows = []
-        for column, row in self._rows(history, block):
-            if row.rank > ranks[column]:
-                ranks[column] = row.rank
-                rows.append(row)
-        sql = "UPDATE median_blocks SET due_s = NULL, made = made + 1, ranks = ? WHERE block = ?"
-        self._db.execute(sql, (ranks.tobytes(), block))
-        return rows
+    def new_batches(self, history: History, now_s: float) -> list[MedianBatch]:
+        """Of the rows that are due, but for those that it has made before."""
+        rows, due = [], self._db.execute(_DUE, {"now_s": now_s}).fetchall()
+        for block, wait_s, kept in due:
+            ranks = np.full(len(self._column_of), -1, "<i4")
+            ranks[: len(kept) // ranks.itemsize] = np.frombuffer(kept, ranks.dtype)
+            for column, row in self._rows(history, block):
+                if row.rank > ranks.item(column):
+                    ranks[column] = row.rank
+                    rows.append(row)
+            sql = "UPDATE median_blocks SET due_s = NULL, wait_s = ?, ranks = ? WHERE block = ?"
+            self._db.execute(sql, (min(4 * wait_s or QUIET_S, _MOST_WAIT_S), ranks.tobytes(), block))
+        if due:
+            self._prune()
+        return in_batches(rows)
 
     def _rows(self, history: History, block: int) -> Iterator[tuple[int, MedianRow]]:
         """Each with its column. A block that was read under a revision which the log has lost has none."""
-        span, numbers = (block * BLOCK_MS, (block + 1) * BLOCK_MS), {d: n for n, d in enumerate(history.digests)}
-        rounds = "FROM median_rounds WHERE time_ms >= ? AND time_ms < ?"
-        digests = [digest for (digest,) in self._db.execute(f"SELECT digest {rounds}", span)]
-        if not digests or not numbers.keys() >= set(digests):
+        site_of, own = dict(zip(history.digests, history.sites, strict=True)), {"block": block}
+        digests = [digest for (digest,) in self._db.execute(f"SELECT under {_ROUNDS} ORDER BY rowid", own)]
+        if not site_of.keys() >= set(digests):
             return
-        sites = [history.sites[number] for number in sorted({numbers[each] for each in digests})]
-        sensors, size = sites[-1].named([*self._column_of]), _CHUNK_CELLS // len(digests) + 1
-        for first in range(0, len(sensors), size):
-            own, part = sensors[first : first + size], (1 + first * _CELL.itemsize, size * _CELL.itemsize)
-            found = self._db.execute(f"SELECT substr(cells, ?, ?) {rounds}", (*part, *span))
-            cells = np.array([_cells(body, len(own)) for (body,) in found])
-            column_of = {sensor: first + place for place, sensor in enumerate(own.tolist())}
-            for row in rows_of(block, sites, own, cells["value"], cells["celsius"]):
+        sites, size = [site_of[each] for each in digests], _CHUNK_CELLS // len(digests) + 1
+        numbers = self._numbers(max(sites, key=lambda site: site.revision))
+        for first in range(0, len(numbers), size):
+            sensors, part = numbers[first : first + size], (1 + first * _CELL.itemsize, size * _CELL.itemsize)
+            found = self._db.execute(
+                f"SELECT substr(cells, {part[0]}, {part[1]}) {_ROUNDS} ORDER BY rowid", own
+            )
+            cells = np.array([_cells(body, len(sensors)) for (body,) in found])
+            column_of = {sensor: first + place for place, sensor in enumerate(sensors.tolist())}
+            for row in rows_of(block, sites, sensors, cells["value"], cells["celsius"]):
                 yield column_of[row.sensor], row
 
-    def _prune(self, now_s: float) -> None:
-        self._db.execute("DELETE FROM median_batches WHERE saved_s < ?", (now_s - SAVED_S,))
-        sql = "SELECT block, sum(bytes) OVER (ORDER BY touched_s DESC, block DESC) - bytes FROM median_blocks"
-        for block, newer_bytes in self._db.execute(f"{sql} WHERE due_s IS NULL").fetchall():
-            if newer_bytes > KEPT_BYTES:
-                span = block * BLOCK_MS, (block + 1) * BLOCK_MS
-                self._db.execute("DELETE FROM median_rounds WHERE time_ms >= ? AND time_ms < ?", span)
+    def _numbers(self, site: Site) -> NDArray[np.int64]:
+        """By column."""
+        if not (self._named and self._named[0] is site and len(self._named[1]) == len(self._column_of)):
+            self._named = site, site.named([*self._column_of])
+        return self._named[1]
+
+    def _prune(self) -> None:
+        sql = "SELECT block, sum(bytes) OVER (ORDER BY touched_s DESC, block DESC) FROM median_blocks"
+        for block, kept_bytes in self._db.execute(f"{sql} WHERE due_s IS NULL").fetchall():
+            if kept_bytes > self._kept_bytes:
+                self._db.execute(f"DELETE {_ROUNDS}", {"block": block})
                 self._db.execute("DELETE FROM median_blocks WHERE block = ?", (block,))
 
-    def unsaved(self, history: History, most: int) -> list[MedianBatch]:
-        """The oldest, of those whose revisions are among these."""
-        found: list[MedianBatch] = []
-        sql = "SELECT under, body FROM median_batches WHERE saved_s IS NULL ORDER BY serial"
-        for under, body in self._db.execute(sql):
-            if len(found) == most:
-                break
-            if under in history.digests:
-                found.append(msgpack.decode(body, type=MedianBatch))
-        return found
-
-    def note_saved(self, digests: Iterable[bytes], now_s: float) -> None:
-        self._db.executemany("UPDATE median_batches SET saved_s = ? WHERE digest = ?", ((now_s, d) for d in digests))
-
-    def note_loss(self) -> None:
-        """The log may have lost what it had saved."""
-        self._db.execute("UPDATE median_batches SET saved_s = NULL")
+    def exchange(self, history: History, leader: StationToGateway, now_s: float) -> list[MedianBatch]:
+        """Takes a leader's reply, with all receipts since the last call. Returns the batches to send now."""
+        db, outbox, log = self._db, self._outbox, f"{leader.log} {leader.last_loss}"
+        for batch in self.new_batches(history, now_s):
+            under = history.digests[max(row.revision for row in batch.rows)]
+            sql = "INSERT OR IGNORE INTO median_batches VALUES (NULL, ?, ?, '', NULL, ?)"
+            db.execute(sql, (batch.digest, under, msgpack.encode(batch)))
+        for digest in leader.archived:
+            db.execute(
+                "UPDATE median_batches SET saved_in = ?, saved_s = ? WHERE digest = ?", (log, now_s, digest)
+            )
+            db.execute(
+                "DELETE FROM median_batches WHERE saved_in = ? AND saved_s < ?", (log, now_s - SAVED_S)
+            )
+        unsaved = db.execute(
+            "SELECT digest, under FROM median_batches WHERE saved_in != ? ORDER BY serial", (log,)
+        )
+        first = [*islice((digest for digest, under in unsaved if under in history.digests), WINDOW)]
+        unsaved.close()
+        outbox.forget(outbox.batches.keys() - set(first))
+        for digest in first:
+            if digest not in outbox.batches:
+                (body,) = db.execute("SELECT body FROM median_batches WHERE digest = ?", (digest,)).fetchone()
+                outbox.add([msgpack.decode(body, type=MedianBatch)])
+        return outbox.due(now_s)
 
 
 def _cells(body: bytes | None, width: int) -> NDArray[np.void]:
@@ -163,7 +186,3 @@ def _cells(body: bytes | None, width: int) -> NDArray[np.void]:
     cells, stored = np.full(2 * width, np.nan).view(_CELL), np.frombuffer(body or b"", _CELL)
     cells[: len(stored)] = stored
     return cells
-
-
-def _latest(batch: MedianBatch) -> int:
-    return max(row.revision for row in batch.rows)

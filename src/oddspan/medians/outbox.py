@@ -25,7 +25,7 @@ class MedianOutbox:
     def due(self, now_s: float) -> list[MedianBatch]:
         """To be sent now."""
         first = islice(self.batches, WINDOW)
-        digests = [each for each in first if now_s - self._sent_s.get(each, -math.inf) >= REPEAT_S]
+        digests = [each for each in first if abs(now_s - self._sent_s.get(each, -math.inf)) >= REPEAT_S]
         self._sent_s |= dict.fromkeys(digests, now_s)
         return [self.batches[each] for each in digests]
 

@@ -35,33 +35,25 @@ def in_unit(halves: float, step: float) -> float:
     return halves * step / 2 if step >= 1 else halves / (2 / step)
 
 
-def regauged(sites: Sequence[Site], sensors: NDArray[np.int64]) -> NDArray[np.bool_]:
-    """Which of them have two baselines, channels or resolutions under these revisions."""
-    changed, before = np.zeros(len(sensors), bool), np.full((4, len(sensors)), np.nan)
-    for site in sites if len(sites) > 1 else ():
-        own = site.measures(sensors)
-        gauging = site.gauging(sensors[own])
-        changed[own] |= (np.abs(gauging - before[:, own]) > 0).any(axis=0)
-        before[:, own] = gauging
-    return changed
-
-
 def rows_of(
     block: int, sites: Sequence[Site], sensors: NDArray[np.int64], values: Floats, celsius: Floats
 ) -> list[MedianRow]:
-    """From all of a block's raw values and temperatures, by round and sensor. `sites` are its revisions."""
-    revisions, resolutions = np.full(len(sensors), -1), np.ones(len(sensors))
-    for site in sites:
+    """From all of a block's raw values and temperatures, by round and sensor. `sites` goes by round."""
+    revisions, gauging = np.full(len(sensors), -1), np.full((4, len(sensors)), np.nan)
+    is_revised, by_round = np.zeros(len(sensors), bool), np.array([site.revision for site in sites])
+    for revision, site in sorted({site.revision: site for site in sites}.items()):
+        is_known, has_read = ~np.isnan(gauging[0]), ~np.isnan(values[by_round == revision]).all(axis=0)
         own = site.measures(sensors)
-        revisions[own], resolutions[own] = site.revision, site.resolutions(sensors[own])
+        revisions[own & (has_read | ~is_known)], own = revision, own & has_read
+        terms = site.gauging(sensors[own])
+        is_revised[own] |= is_known[own] & (terms != gauging[:, own]).any(axis=0)
+        gauging[:, own] = terms
     with np.errstate(over="ignore"):
-        steps = np.rint(values / resolutions)
+        steps = np.rint(values / (resolutions := gauging[-1]))
     steps[~(is_read := np.abs(steps) < MOST_STEPS)] = np.nan
-    warmth = np.where(is_read, np.rint(celsius / CELSIUS_STEP), np.nan)
-    counts = is_read.sum(axis=0)
-    gaps = np.where(counts, MedianGap.NONE, MedianGap.NO_READING)
-    gaps[regauged(sites, sensors)] = MedianGap.REVISED
-    ranks = counts + (warmth == warmth).sum(axis=0) + (gaps == MedianGap.REVISED)
+    warmth, counts = np.where(is_read, np.rint(celsius / CELSIUS_STEP), np.nan), is_read.sum(axis=0)
+    gaps = np.select([is_revised, counts == 0], [MedianGap.REVISED, MedianGap.NO_READING], MedianGap.NONE)
+    ranks = counts + (warmth == warmth).sum(axis=0)
     columns = sensors, revisions, resolutions, gaps, ranks, half_steps(steps), half_steps(warmth)
     return [
         MedianRow(sensor, block, None, None, revision, MedianGap(gap), rank)

@@ -24,6 +24,7 @@ from oddspan.station.clock import Clock
 from oddspan.station.config_sync import ConfigSync
 from oddspan.station.downloads import Placer
 from oddspan.station.intake import Intake
+from oddspan.station.median_intake import MedianIntake
 from oddspan.station.pacing import Pacer
 from oddspan.station.peers import Peers, RevisionInterval
 from oddspan.station.setup import settings_for
@@ -58,6 +59,7 @@ class PortServer:
         self.config = ConfigSync(history, self.peers, conductor)
         self.clock = Clock(cluster, settings.round_slots, self.peers, conductor)
         self.intake = Intake(self.config)
+        self.medians = MedianIntake()
         self.placer = Placer(len(cluster.host_addresses))
         slots_per_s = cluster.speed * settings.round_slots / site.round_seconds
         self._pacer = Pacer(slots_per_s, cluster.speed > 1, self.peers, self.clock, conductor)
@@ -139,6 +141,8 @@ class PortServer:
             return False
         self._check_gateways(peer, report)
         logged = self.config.logged.has(report.revision, report.digest)
+        if self.config.conducts or self._turns:
+            self.medians.hear(peer, report, self.config.logged)
         if report.fed:
             self.peers.note(peer, report, logged)
             self.peers.due.add(peer)
@@ -228,6 +232,7 @@ class PortServer:
         self._forget(peer)
         self.placer.drop(peer)
         self.intake.drop(peer)
+        self.medians.drop(peer)
 
     def _forget(self, peer: int) -> None:
         if not self._turns:
@@ -298,10 +303,14 @@ class PortServer:
 
     def _addressed(self, words: Words, common: StationToGateway) -> Replies:
         due, self.peers.due = self.peers.due, set()
-        by_peer: dict[int, Words] = {peer: [] for peer in due}
+        receipts, self.medians.receipts = self.medians.receipts, {}
+        by_peer: dict[int, Words] = {peer: [] for peer in (*due, *receipts)}
         for word in words:
             by_peer.setdefault(self.peers.peer_of[word[0]], []).append(word)
-        return [(peer, structs.replace(common, words=own)) for peer, own in by_peer.items()]
+        return [
+            (peer, structs.replace(common, words=own, archived=receipts.get(peer, [])))
+            for peer, own in by_peer.items()
+        ]
 
     def _fill(self, peer: int, reply: StationToGateway) -> None:
         self.config.fill(peer, reply, self.revision_interval)

@@ -215,6 +215,8 @@ class PortThread(Worker):
             self._pair.wake()
         if port_server.intake.tend(replica_node.receipts.offer):
             self._pair.wake()
+        if port_server.medians.tend(replica_node.submit):
+            self._pair.wake()
         while port_server.fetch_dispatcher.unsaved:
             note = port_server.fetch_dispatcher.unsaved.popleft()
             replica_node.submit(note.id, msgspec.msgpack.encode(note))
