@@ -3,6 +3,8 @@
 The rounds go into a scratch log, so the stations' own code raises the alarms and writes the files.
 """
 
+import math
+import sqlite3
 from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Callable, Iterator
@@ -18,14 +20,15 @@ import numpy as np
 from msgspec import structs
 
 from oddspan.api.models import Event
-from oddspan.api.times import readings_ms
+from oddspan.api.times import readings_ms, unix_ms
 from oddspan.api.trends import with_histograms
+from oddspan.archive.notes import medians_body, medians_id
 from oddspan.errors import UserError
 from oddspan.exports.sources import write_run
 from oddspan.exports.stored import StoreSource
 from oddspan.feed.judge import CentralJudge, Floats
 from oddspan.history.index import AlarmIndex
-from oddspan.launch.run import START_TIME, publish
+from oddspan.launch.run import publish
 from oddspan.launch.summary import summarize
 from oddspan.log.database import StoreError
 from oddspan.log.decision import Decision, members
@@ -33,8 +36,10 @@ from oddspan.log.record import Identity, LogHead, LogRecord, Note, RoundRecord
 from oddspan.log.replica import State
 from oddspan.log.revisions import notes_of
 from oddspan.log.store import Store, Write
+from oddspan.medians.book import MedianBook
+from oddspan.protocol.medians import BLOCK_MS
 from oddspan.runtime.files import exclusive
-from oddspan.settings.values import no_readings
+from oddspan.sim.medians import START_TIME
 from oddspan.site.history import History
 from oddspan.site.model import Site
 from oddspan.site.wired import WiredSensors
@@ -83,10 +88,10 @@ def _played(
 ) -> tuple[str, StoreSource]:
     history = history.first(bisect_right([*history.local.script], rounds - 1) + 1)
     try:
-        with closing(Store(scratch / "log")) as store:
-            log = _Log(store, history)
+        with closing(Store(scratch / "log")) as store, closing(sqlite3.connect(scratch / "medians")) as db:
+            log = _Log(store, history, MedianBook(db, kept_bytes=0))
             summary = summarize(history, log.play(rounds, progress))
-    except StoreError as error:
+    except (StoreError, sqlite3.OperationalError) as error:
         raise UserError(f"cannot write in {scratch.parent}: {error}") from None
     return summary, StoreSource(scratch / "log", history.local, log.index)
 
@@ -94,8 +99,9 @@ def _played(
 class _Log:
     """The alarm index follows it in memory, as that says whose values the next rounds keep."""
 
-    def __init__(self, store: Store, history: History) -> None:
-        self._store, self._history = store, history
+    def __init__(self, store: Store, history: History, medians: MedianBook) -> None:
+        self._store, self._history, self._medians = store, history, medians
+        self._block: int | None = None
         self._identity = Identity.new(history.sites[0].fingerprint, ["backtest"], START_TIME)
         self._tip, self._unwritten = LogHead.origin(self._identity), list[LogRecord]()
         self._notes: dict[str, Note] = {}
@@ -118,13 +124,14 @@ class _Log:
                     self._notes[note_id] = self._append(self._tip.next_note(note_id, body))
             judge, sensors = CentralJudge(site), np.arange(site.sensors)
             wired.revise(site, sensors[site.in_use(sensors)])
-            raw = site.values(sensors)
-            celsius = site.temperatures(sensors) if wired.is_learning else no_readings(site.sensors)
+            values, temperatures = site.values(sensors), site.temperatures(sensors)
             for number, steps, distance in _rows(site, judge, numbers):
+                raw, celsius = values(number), temperatures(number)
+                self._take_readings(site, number, raw, celsius)
                 decision = structs.replace(
                     judge.decision(number, steps, distance, watched, explained=number in explained),
                     time_ms=readings_ms(site, number),
-                    **wired.take(number, sensors, raw(number), celsius(number))._asdict(),
+                    **wired.take(number, sensors, raw, celsius)._asdict(),
                 )
                 yield decision
                 self._entries[number] = self._append(self._tip.next_round(decision.encode()))
@@ -132,7 +139,23 @@ class _Log:
                     watched = self.index.wanted().sensors
                 if len(self._unwritten) >= BLOCK_ROUNDS:
                     progress(self._write())
+        self._archive()
         progress(self._write())
+
+    def _take_readings(self, site: Site, number: int, values: Floats, celsius: Floats) -> None:
+        if (time_ms := readings_ms(site, number)) is None:
+            time_ms = unix_ms(START_TIME) + number * round(1000 * site.round_seconds)
+        if self._block != (block := time_ms // BLOCK_MS):
+            self._block = block
+            self._archive()
+        digest = self._history.digests[site.revision]
+        self._medians.take(time_ms, site, digest, np.arange(site.sensors), values, celsius, 0)
+
+    def _archive(self) -> None:
+        """The block of the last round is over."""
+        for batch in self._medians.new_batches(self._history, math.inf):
+            if (note_id := medians_id(batch)) not in self._notes:
+                self._notes[note_id] = self._append(self._tip.next_note(note_id, medians_body(batch)))
 
     def _append(self, record: Record) -> Record:
         self._tip = self._tip.after([record])

@@ -2,7 +2,6 @@
 
 import shutil
 from collections.abc import Callable, Iterator
-from datetime import UTC, datetime
 from pathlib import Path
 from typing import Final
 
@@ -21,13 +20,12 @@ from oddspan.log.reader import StoreReader
 from oddspan.net.config import Cluster, role_of
 from oddspan.protocol.settings import Protocol
 from oddspan.runtime.files import exclusive
+from oddspan.sim.medians import START_TIME
 from oddspan.sim.outputs import OUTPUT_FILES, MeterTotals, merge, radio_rows, write_outputs
 from oddspan.site.history import History
 from oddspan.site.model import Site
 from oddspan.station.setup import follows_revisions
 
-START_TIME: Final = datetime(2027, 1, 1, tzinfo=UTC)
-"""For readings without times. Fixed, so that a repeated run repeats its files byte for byte."""
 WARMUP_ROUNDS: Final = 20
 PROGRESS_S: Final = 1.0
 """How often the station is asked while the hosts play."""

@@ -1,4 +1,4 @@
-"""A wired gateway's book of medians, on a thread of its own, so that no slow or failing disk stops a round."""
+"""A wired gateway's book of medians, on a thread of its own, so that no slow or bad disk stops a round."""
 
 import sqlite3
 import threading

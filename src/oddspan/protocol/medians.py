@@ -6,6 +6,7 @@ it may come any number of times, from any peer, and to any station.
 
 from collections.abc import Iterable
 from enum import IntEnum
+from functools import cached_property
 from hashlib import blake2b
 from typing import Annotated, Final, NamedTuple
 
@@ -59,10 +60,10 @@ class MedianRow(NamedTuple):
     """
 
 
-class MedianBatch(Struct, frozen=True, array_like=True):
+class MedianBatch(Struct, frozen=True, array_like=True, dict=True):
     rows: Annotated[list[MedianRow], Meta(max_length=MOST_ROWS)]
 
-    @property
+    @cached_property
     def digest(self) -> bytes:
         """Its name in a receipt."""
         return blake2b(msgpack.encode(self.rows), digest_size=16).digest()

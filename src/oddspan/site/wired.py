@@ -57,10 +57,6 @@ class WiredSensors:
         self._resolutions, self._turns = np.ones(len(self._sensors)), self._sensors % TURN_ROUNDS
         self._resolutions[self._rows] = self._site.resolutions(sensors)
 
-    @property
-    def is_learning(self) -> bool:
-        return bool(self._learners)
-
     def take(
         self,
         round: int,

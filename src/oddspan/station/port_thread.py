@@ -215,8 +215,7 @@ class PortThread(Worker):
             self._pair.wake()
         if port_server.intake.tend(replica_node.receipts.offer):
             self._pair.wake()
-        if port_server.medians.tend(replica_node.submit):
-            self._pair.wake()
+        port_server.medians.tend(self._pair.medians.offer)
         while port_server.fetch_dispatcher.unsaved:
             note = port_server.fetch_dispatcher.unsaved.popleft()
             replica_node.submit(note.id, msgspec.msgpack.encode(note))

@@ -238,7 +238,8 @@ class LockstepHost(Host):
             if medians := self._medians.outbox.due(time.monotonic()):
                 self._endpoint.send_all(self._stations, HostToStation(self._medium.now, medians=medians))
             with suppress(TimeoutError):
-                await asyncio.wait_for(self._change(), REPORT_S)
+                async with asyncio.timeout(REPORT_S):
+                    await self._change()
         MeterTotals.of(self._medium.world, airtime, None, *self._share.turns).save(self._folder)
         # Closing a socket on which a peer still writes could lose what was last sent on it.
         while self._medium.grant <= self._end or any(
