@@ -17,7 +17,7 @@ _BLOCK_BITS: Final = 18
 """With so many, the number of any block until the year 2029 takes 19 bits, and then 21."""
 
 
-class Turns(NamedTuple):
+class DailyTurns(NamedTuple):
     """Each sensor sends once a day, and the sensors follow each other round by round."""
 
     first: int
@@ -25,8 +25,8 @@ class Turns(NamedTuple):
     day_rounds: int
 
     @staticmethod
-    def of(round_slots: int) -> "Turns":
-        return Turns(-(-_BLOCK_SLOTS // round_slots), max(1, DAY_BLOCKS * _BLOCK_SLOTS // round_slots))
+    def of(round_slots: int) -> "DailyTurns":
+        return DailyTurns(-(-_BLOCK_SLOTS // round_slots), max(1, DAY_BLOCKS * _BLOCK_SLOTS // round_slots))
 
     def next(self, sensor: int, number: int) -> int:
         """Its first turn from this round on."""
@@ -46,7 +46,7 @@ class SensorMedian(NamedTuple):
     """These two are in half steps."""
 
 
-class MedianNote(NamedTuple):
+class MedianRun(NamedTuple):
     medians: Sequence[SensorMedian]
     """They follow each other in the sensor's flash."""
     since: int | None = None
@@ -77,9 +77,9 @@ class MedianNote(NamedTuple):
         return out.to_bytes()
 
     @staticmethod
-    def decode(body: bytes) -> "MedianNote":
+    def decode(body: bytes) -> "MedianRun":
         if not body:
-            return MedianNote(())
+            return MedianRun(())
         source = Reader(body)
         more, count, block = source.flag(), source.number(3) + 1, source.signed(_BLOCK_BITS)
         since = block - step if (step := source.number(1)) else None
@@ -99,7 +99,7 @@ class MedianNote(NamedTuple):
             SensorMedian(*head[:4], 0 if head[3] else next(values), next(warmth) if head[4] else None)
             for head in heads
         ]
-        return MedianNote(medians, since, more)
+        return MedianRun(medians, since, more)
 
 
 def _plain(

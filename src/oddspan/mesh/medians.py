@@ -15,7 +15,14 @@ from msgspec import Struct
 from oddspan.detect.bits import Reader, Writer
 from oddspan.medians.rule import CELSIUS_STEP, MOST_STEPS, half_steps
 from oddspan.mesh.config.letters import Calibration
-from oddspan.mesh.median_notes import DAY_BLOCKS, KEPT_BLOCKS, MedianNote, SensorMedian, Turns, ordered_after
+from oddspan.mesh.median_notes import (
+    DAY_BLOCKS,
+    KEPT_BLOCKS,
+    DailyTurns,
+    MedianRun,
+    SensorMedian,
+    ordered_after,
+)
 from oddspan.protocol.medians import MedianGap, RoundBlocks
 
 _NOTE_BYTES: Final = 64
@@ -76,7 +83,7 @@ class MedianKeeper:
     __slots__ = ("_block", "_celsius", "_flash", "_next", "_order", "_turn", "_turns", "_values", "_versions")
 
     def __init__(self, flash: MedianFlash, round_slots: int) -> None:
-        self._flash, self._turns = flash, Turns.of(round_slots)
+        self._flash, self._turns = flash, DailyTurns.of(round_slots)
         self._next, self._block = 0, 0
         """The round that it expects, and the block of the one before."""
         self._versions: tuple[int, int] | None = None
@@ -153,16 +160,16 @@ class MedianKeeper:
             return None
         is_owed = first > self._place_after(self._flash.read_out)
         since, stop = medians[first - 1].block if is_owed else None, len(medians)
-        while len(body := MedianNote(medians[first:stop], since, stop < len(medians)).encode()) > _NOTE_BYTES:
+        while len(body := MedianRun(medians[first:stop], since, stop < len(medians)).encode()) > _NOTE_BYTES:
             stop -= 1
         return body
 
     def _place_after(self, block: int | None) -> int:
         return 0 if block is None else sum(each.block <= block for each in self._flash.medians)
 
-    def read_out(self) -> tuple[MedianNote, SensorMedian | None]:
+    def read_out(self) -> tuple[MedianRun, SensorMedian | None]:
         """By cable: all that has not been read out before, and the median of the open block so far."""
         flash = self._flash
-        note = MedianNote(flash.medians[self._place_after(flash.read_out) :], flash.read_out)
+        note = MedianRun(flash.medians[self._place_after(flash.read_out) :], flash.read_out)
         flash.read_out = flash.medians[-1].block if flash.medians else None
         return note, self._median(self._versions) if self._versions else None

@@ -20,7 +20,7 @@ from oddspan.log.calendar import Dated
 from oddspan.medians.outbox import MedianOutbox
 from oddspan.medians.rule import CELSIUS_STEP, in_unit
 from oddspan.mesh.config.versions import revisions_made
-from oddspan.mesh.median_notes import DAY_BLOCKS, KEPT_BLOCKS, MedianNote, SensorMedian
+from oddspan.mesh.median_notes import DAY_BLOCKS, KEPT_BLOCKS, MedianRun, SensorMedian
 from oddspan.mesh.sensor import Sensor
 from oddspan.protocol.medians import BLOCK_MS, MedianBatch, MedianGap, MedianRow, RoundBlocks, in_batches
 from oddspan.protocol.radio import Firmware
@@ -95,7 +95,7 @@ class SiteMedians:
         """Takes the medians out of a gateway's message."""
         if not (isinstance(message, Answer) and message.medians):
             return message
-        self._add({sensor: MedianNote.decode(body) for sensor, body in message.medians.items()}, rank=1)
+        self._add({sensor: MedianRun.decode(body) for sensor, body in message.medians.items()}, rank=1)
         return structs.replace(message, medians={})
 
     def read_out(self, sensors: Iterable[tuple[int, Firmware]], is_last: bool) -> None:
@@ -105,10 +105,10 @@ class SiteMedians:
         }
         self._add({sensor: note for sensor, (note, _) in found.items()}, rank=1)
         if is_last:
-            self._add({sensor: MedianNote([last]) for sensor, (_, last) in found.items() if last}, rank=0)
+            self._add({sensor: MedianRun([last]) for sensor, (_, last) in found.items() if last}, rank=0)
         self._host.cut_batches()
 
-    def _add(self, notes: Mapping[int, MedianNote], rank: int) -> None:
+    def _add(self, notes: Mapping[int, MedianRun], rank: int) -> None:
         """A sensor hears of a revision late, so only the host can tell which of its blocks that has cut."""
         begun, made = self._host.begun, revisions_made(self._site, [*notes])
         sensors = np.array([*made], np.int64)
@@ -132,7 +132,7 @@ class SiteMedians:
                     )
 
 
-def _with_skipped(note: MedianNote, rank: int) -> Iterator[tuple[SensorMedian, int]]:
+def _with_skipped(note: MedianRun, rank: int) -> Iterator[tuple[SensorMedian, int]]:
     """A sensor that was away has a gap only for the last block of that time. It stands for a week of them."""
     since = note.since
     for median in note.medians:

@@ -62,6 +62,7 @@ class BareStation:
         self.port_server.receive(host_index(peer), report, time.monotonic())
         self.log.exchange()
         self.health |= self.port_server.peers.health
+        self.port_server.medians.tend(lambda batch: True)
         replies, decisions = self.port_server.drain(time.monotonic())
         self.decisions += decisions
         for host, reply in replies:

@@ -15,7 +15,7 @@ from msgspec import Struct
 from oddspan.errors import DecodeError
 from oddspan.mesh.collect.cargo import Notes, Topic
 from oddspan.mesh.config.versions import MeshConfig
-from oddspan.mesh.median_notes import MedianNote, Turns, order_for
+from oddspan.mesh.median_notes import DailyTurns, MedianRun, order_for
 
 _PATIENT_ROUNDS: Final = 8
 """A note is awaited for so long after its turn or its order, and twice as long after each order in vain."""
@@ -37,7 +37,7 @@ class MedianLedger(Struct, array_like=True):
 class MedianCollector:
     def __init__(self, ledger: MedianLedger | None, round_slots: int) -> None:
         """A rival protocol's gateway has no ledger, as its sensors take no medians."""
-        self._ledger, self._turns = ledger or MedianLedger(), Turns.of(round_slots)
+        self._ledger, self._turns = ledger or MedianLedger(), DailyTurns.of(round_slots)
         self._is_on = ledger is not None
         self.came: dict[int, bytes] = {}
         """By sensor, the notes for its next Answer."""
@@ -52,7 +52,7 @@ class MedianCollector:
         for (topic, sensor), body in notes.items():
             if topic == Topic.MEDIANS and self._told.get(sensor) != body:
                 with suppress(DecodeError):
-                    versions = [each.version + each.letters for each in MedianNote.decode(body).medians]
+                    versions = [each.version + each.letters for each in MedianRun.decode(body).medians]
                     # A version that it does not know came from a gateway that learnt of its revision sooner.
                     want = config.expected([sensor])[sensor]
                     if want and max(versions, default=0) <= want.calibration.version:
@@ -62,7 +62,7 @@ class MedianCollector:
         """What has come is now with its host, which keeps it until the stations have saved it."""
         ledger = self._ledger
         for sensor, body in self.came.items():
-            medians, since, more = MedianNote.decode(body)
+            medians, since, more = MedianRun.decode(body)
             joins = since is None or since <= ledger.through.get(sensor, since - 1)
             if joins and medians:
                 ledger.through[sensor] = medians[-1].block
