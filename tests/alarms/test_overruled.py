@@ -1,16 +1,20 @@
 """A log whose events were found by other rules, such as those of 0.4.0, hides no damage from today's."""
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from harness.sites import random_site
 from harness.web.fake import START, Log, decide, decide_exactly, save_findings
 from harness.web.helpers import small_site
+from oddspan.alarms import peers
 from oddspan.alarms.findings import Findings, LogPosition, as_notes
 from oddspan.alarms.latch import UNHEEDED, Latch
+from oddspan.alarms.marks import Course
 from oddspan.alarms.notes import Act, Pin, encode_note
 from oddspan.alarms.panel import Panel
 from oddspan.alarms.rules import Tracker
+from oddspan.feed.judge import CentralJudge
 from oddspan.history import index
 
 SENSORS = 20
@@ -230,3 +234,28 @@ def test_an_upgrade_pages_no_damage_that_has_stayed_as_the_last_release_left_it(
     log.save_note(*as_notes(Findings(start, memory.mark, [], checkpoint, keeps_counts=True)))
     assert len(play(log, grown, 15)) == pages
     assert [each.alarm for each in play(log, 9000, 3)] == [first.alarm]
+
+
+@pytest.mark.parametrize("is_fed", [False, True], ids=["mesh", "feed"])
+def test_an_upgrade_pages_no_acknowledged_member_of_a_failed_crowd_again(tmp_path, is_fed):
+    """The last release showed other listings and knew no peers, so it missed the fourth to fail."""
+    log = Log(random_site(tmp_path, sensors=12, channels={"cables": CHANNELS["outlier"]}))
+    judge, rows = CentralJudge(log.site), np.zeros((70, 12))
+    for sensor in range(4):
+        rows[5 * sensor :, sensor] = np.resize([1000, 1002, 1001], 70 - 5 * sensor)
+
+    def save(numbers):
+        for number in numbers:
+            row = rows[number]
+            fed = judge.decision(number, row, judge.distances(row[None])[0], None, np.zeros(12, bool))
+            log.save(fed if is_fed else decide_exactly(log.site, number, row))
+
+    with pytest.MonkeyPatch.context() as rules:
+        rules.setattr(peers, "has_every_value", lambda *_: False)
+        rules.setattr(Course, "_level", lambda _, own: own.instant)
+        save(range(40))
+        for alarm in save_findings(log).open_alarms():
+            act(log, alarm.id)
+    save(range(40, 70))
+    states = {each.origin.alarm.sensor: each.state for each in save_findings(log).open_alarms()}
+    assert states == dict.fromkeys(range(3), "standing") | ({3: "new"} if is_fed else {})

@@ -13,7 +13,7 @@ from functools import partial
 from typing import Final, NamedTuple
 
 import numpy as np
-from msgspec import Struct, field, structs
+from msgspec import Struct, field
 
 from oddspan.alarms import peers
 from oddspan.alarms.chronology import Chronology, Placement
@@ -190,14 +190,19 @@ class OutlierAlarms(Struct, omit_defaults=True):
                 course.unmark(last.instant)
         case.closed = course.last_mark if course.has_ended(site.alarms.off_rounds) else None
 
-    def carry_on(self, own: dict[int, OutlierCase], alike: Container[AlarmId]) -> None:
-        """The adopted cases get what its `own` knew. It had found the last pages of those `alike`."""
+    def carry_on(self, own: dict[int, OutlierCase], alike: Container[AlarmId], due: Container[int]) -> None:
+        """The adopted cases get what its `own` knew. It had found the last pages of those `alike`.
+
+        The `due` sensors are about to be adopted, and keep their marks for that.
+        """
         for sensor, case in own.items():
             if (adopted := self.cases.get(sensor)) is None:
-                self.courses.clear(sensor)
+                if sensor not in due:
+                    self.courses.clear(sensor)
             elif adopted.alarm in alike:
-                before = {"before": adopted.before or case.before, "has_moved": adopted.before is not None}
-                self.cases[sensor] = structs.replace(case, alarm=adopted.alarm, **before)
+                case.alarm, case.closed = adopted.alarm, adopted.closed
+                case.before, case.has_moved = adopted.before or case.before, adopted.before is not None
+                self.cases[sensor] = case
             elif case.latest.round >= adopted.latest.round:
                 adopted.latest, adopted.read = case.latest, case.read
 

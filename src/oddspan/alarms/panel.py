@@ -120,7 +120,8 @@ class Panel(Struct, omit_defaults=True):
         # A sensor that was back may have left one shared alarm, and have raised a later one.
         alarms = sorted(map(as_due, self.alarms.values()), key=lambda each: -each.origin.alarm.raised)
         active = (each for each in alarms if each.cleared is None and each.origin.alarm not in self.uncleared)
-        self.tracker.take_over([(each, is_own(each)) for each in active], site, notes)
+        due = {rise.alarm.sensor for rise in self.unraised if without(rise.sensors, self._over_since(rise))}
+        self.tracker.take_over([(each, is_own(each)) for each in active], due, site, notes)
         self.paged |= {each.id: each.origin.alarm.raised for each in alarms}
 
     def now(self, alarm: StoredAlarm) -> StoredAlarm:
@@ -173,8 +174,7 @@ class Panel(Struct, omit_defaults=True):
 
     def uncovered(self, rise: Rise, site: Site) -> Ranges:
         """Those of its sensors that have had no alarm of its kind since it rose."""
-        over = union(*(sensors for _, sensors in self._ended_since(rise)))
-        return without(self.tracker.unalarmed(rise, site), over)
+        return without(self.tracker.unalarmed(rise, site), self._over_since(rise))
 
     def covering(self, rise: Rise) -> AlarmId | None:
         """An alarm of the same kind that has any of its sensors, and is active or has ended since it rose."""
@@ -274,6 +274,9 @@ class Panel(Struct, omit_defaults=True):
         name = rise.alarm
         alike = (each for each in self.ended if each[0].kind == name.kind and each[0] != name)
         return [(other, sensors) for other, sensors, round in alike if round > name.raised]
+
+    def _over_since(self, rise: Rise) -> Ranges:
+        return union(*(sensors for _, sensors in self._ended_since(rise)))
 
     def _heed(self, is_taken: Callable[[str], object]) -> OperatorState:
         acknowledged = {name for name, each in self.alarms.items() if each.acknowledged is not None}

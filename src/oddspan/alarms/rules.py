@@ -199,10 +199,11 @@ class Tracker(Struct, omit_defaults=True):
         elif newest is not None and name.kind in COUNTED:
             self._tracks_of(name.kind).begin(sensors, newest + 1, quiet=0)
 
-    def take_over(self, alarms: list[tuple[StoredAlarm, bool]], site: Site, notes: int) -> None:
+    def take_over(self, alarms: list[tuple[StoredAlarm, bool]], due: set[int], site: Site, notes: int) -> None:
         """These are the active alarms, whatever it has found. Each says if it found their last rise too.
 
-        It keeps its counts. What it has told in vain counts from nothing, but for an absence that lasts.
+        It keeps its counts. What it has told in vain counts from nothing, but for an absence that lasts,
+        and for the `due` outliers, which it is about to adopt.
         """
         cases, incidents, latches, timers = (
             self.outliers.cases,
@@ -228,7 +229,7 @@ class Tracker(Struct, omit_defaults=True):
             name: each for name, each in self.endings.items() if name in {*map(str, self._shared())}
         }
         everyone = [(0, site.sensors)]
-        self.outliers.carry_on(cases, {alarm.origin.alarm for alarm, is_own in alarms if is_own})
+        self.outliers.carry_on(cases, {alarm.origin.alarm for alarm, is_own in alarms if is_own}, due)
         self.limits.growth.drop(without(everyone, union(*self.limits.alarmed.values())))
         for limit, tracks in self.limits.tracks.items():
             tracks.untell(without(everyone, self.limits.alarmed.get(limit, [])))
@@ -254,7 +255,7 @@ class Tracker(Struct, omit_defaults=True):
         self.outliers, found, outliers.cases = outliers, outliers.cases, {}
         for alarm in active:
             self._adopt_outlier(alarm, site, self.latches[alarm.id])
-        outliers.carry_on(found, ())
+        outliers.carry_on(found, (), ())
         outliers.courses.since = self._newest
         for incident in self.limits.incidents.values():
             if incident.shown is not None and incident.latest:
