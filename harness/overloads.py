@@ -17,6 +17,7 @@ from msgspec import structs
 from harness.sites import write_site
 from harness.web.fake import START, decide, decide_exactly
 from oddspan.log.decision import ranges
+from oddspan.log.values import Value, decode_values, encode_values
 from oddspan.site.load import load_site
 
 LIMITS = {"low_low": -80, "low": -40, "high": 40, "high_high": 80}
@@ -32,6 +33,8 @@ class Told(NamedTuple):
     time_ms: int
     limits: dict
     values: dict
+    saved: set
+    """The sensors whose values it holds, beside the furthest eight."""
 
 
 def limited_site(folder, sensors=24, off_rounds=10, slow=(), readings=None):
@@ -68,6 +71,7 @@ class Overloads:
         self.slow = draw.sample(range(self.sensors), draw.choice([0, 0, 3]) * slow)
         self.site = limited_site(folder, self.sensors, self.off_rounds, self.slow)
         self.told = []
+        self._watched = set(range(0, self.sensors, random.Random(-seed).choice([1, 3, self.sensors])))
 
     def play(self, log):
         """Saves the verdicts, and yields after each."""
@@ -89,15 +93,14 @@ class Overloads:
             else:
                 decision, values = self._judged(log, number, readings[number], gone | lagging)
             log.save(structs.replace(decision, **when))
-            self.told.append(Told(number, when["time_ms"], limits, values))
+            self.told.append(Told(number, when["time_ms"], limits, values, _saved(decision)))
             for row in [readings[number], readings[number] + 25 * draw.random()][
                 : draw.choice([1] * 9 + [2])
             ]:
                 if lagging:
                     decision, values = self._judged(log, number, row.round(), gone)
-                    waiting.append(
-                        (structs.replace(decision, **when), Told(_LATE, time_ms(slot), limits, values))
-                    )
+                    told = Told(_LATE, time_ms(slot), limits, values, _saved(decision))
+                    waiting.append((structs.replace(decision, **when), told))
             yield
             if draw.random() < 0.04 or number == rounds - 1:
                 draw.shuffle(waiting)
@@ -110,7 +113,8 @@ class Overloads:
 
     def _judged(self, log, number, row, gone):
         values = {sensor: float(value) for sensor, value in enumerate(row) if sensor not in gone}
-        return decide_exactly(log.site, number, row, ranges(gone)), values
+        saved = encode_values(Value(each, int(row[each]), None) for each in self._watched - gone)
+        return structs.replace(decide_exactly(log.site, number, row, ranges(gone)), values=saved), values
 
     def _readings(self, rounds):
         draw, sensors = self._draw, self.sensors
@@ -175,10 +179,15 @@ class Overloads:
         return overruns
 
 
+def _saved(decision):
+    listed = (each for channel in decision.channels for each in (*channel.threshold, *channel.top))
+    return {each.sensor for each in (*listed, *decode_values(decision.values))}
+
+
 def _described(channel, sign, limits, overruns):
     def is_listed(sensor, told):
         others = [(-sign * value, each) for each, value in told.values.items() if each % 2 == sensor % 2]
-        return sorted(others).index((-sign * told.values[sensor], sensor)) < LISTED
+        return sensor in told.saved or sorted(others).index((-sign * told.values[sensor], sensor)) < LISTED
 
     widest = max((limit for _, limit, _ in overruns), key=limits.index)
     peaks = [

@@ -20,8 +20,8 @@ class Exceedance:
 
     They read beyond them from `time` to `last_time`, and `limit` is the widest that they passed. `round` is
     that of the first reading, or null if only a late verdict has it. `members` names them in the order of
-    their numbers. `peak` is null if no verdict had one of them among its furthest eight. `settings` are the
-    channel's at the peak, or else at the beginning.
+    their numbers. `peak` is null if no verdict has saved a value of theirs. `settings` are the channel's
+    at the peak, or else at the beginning.
     """
 
     time: str

@@ -2,9 +2,10 @@
 
 from collections.abc import Callable, Iterator
 from fractions import Fraction
-from functools import lru_cache
+from functools import cache, lru_cache, partial
 from typing import Final
 
+import numpy as np
 from msgspec import structs
 
 from oddspan.alarms.reading import ReadableLog, first_notes, first_rounds
@@ -27,6 +28,7 @@ from oddspan.exceedances.rule import (
 from oddspan.exceedances.shown import shown
 from oddspan.log.decision import Decision, has_breaches, ranges, time_of
 from oddspan.log.late import is_late, verdict_of
+from oddspan.log.values import value_columns
 from oddspan.site.due import slow_stretches
 from oddspan.site.history import History
 from oddspan.site.model import Site
@@ -94,10 +96,16 @@ class LogExceedances:
 
 
 def _passings(verdict: Decision, site: Site) -> Iterator[Passing]:
+    """A list has the values of only its furthest sensors. A feed saves the others', and so does a watch."""
+    saved = cache(partial(value_columns, verdict))
     for channel, own in zip(site.channels, verdict.channels, strict=False):
         for limit, sensors, furthest in own.beyond:
+            if sum(stop - start for start, stop in sensors) > len(furthest):
+                known, steps = saved()
+                is_beyond = np.searchsorted(np.ravel(sensors), known, "right") % 2 == 1
+                furthest = [*zip(known[is_beyond].tolist(), steps[is_beyond].tolist(), strict=True)]
             times, over = _step(channel.resolution)
-            values = [(sensor, steps * times / over) for sensor, steps in furthest]
+            values = [(sensor, value * times / over) for sensor, value in furthest]
             yield Passing(channel.name, channel.unit, limit, bits_of(sensors), values)
 
 

@@ -25,7 +25,7 @@ S = TypeVar("S", bound=Overrun)
 FILE: Final = "exceedances.sqlite"
 FAULTS: Final = sqlite3.Error, zlib.error, msgspec.DecodeError, UnicodeDecodeError
 """What a file that is damaged, or cannot be written, raises."""
-_VERSION: Final = 1
+_VERSION: Final = 2
 _SCHEMA: Final = f"""
 BEGIN;
 CREATE TABLE overruns (side BLOB, first_ms INTEGER, until_ms INTEGER, body BLOB);

@@ -69,7 +69,7 @@ class Overrun(Struct, frozen=True, array_like=True):
     last_ms: int
     until_ms: int
     peaks: dict[int, Furthest]
-    """By sensor, of those whose values a verdict has listed."""
+    """By sensor, of those whose values a verdict has saved."""
 
     def only(self, sensors: int) -> Self:
         if (kept := self.sensors & sensors) == self.sensors:
@@ -108,7 +108,7 @@ class Burst(Overrun, frozen=True):
 
 
 class Passing(NamedTuple):
-    """What one verdict has beyond one limit, with the `values` that it lists."""
+    """What one verdict has beyond one limit, with those of their `values` that it has."""
 
     channel: str
     unit: str
