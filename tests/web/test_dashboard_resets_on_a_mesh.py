@@ -19,9 +19,9 @@ def readings():
     )
     values[:, [*APART, MOVED]] = 1000 + 12 * np.arange(len(APART) + 1)
     values[20:, MOVED] += 25
-    # By then the budget for histories, which those forty have spent, has room again.
-    values[130:, FURTHER], values[145:, FURTHER] = 510, 152
-    values[130:145, MENDED] = 700
+    # Within the hour in which those forty have spent their share of the budget for histories.
+    values[30:, FURTHER], values[45:, FURTHER] = 510, 152
+    values[30:45, MENDED] = 700
     return values
 
 

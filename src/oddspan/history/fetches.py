@@ -35,6 +35,8 @@ BUDGETS: Final = {
     (SNAPSHOT, OPERATOR): (12, 24),
 }
 """The most in any hour, and in any day. Each cause has its own, so that a flood of one starves no other."""
+_SLIGHT_SHARE: Final = 1 / 2
+"""Of the outliers' budget, for those of severity 1. Too low a threshold must leave room for real damage."""
 SNAPSHOT_SENSORS: Final = 60_000
 """The most in one. More replies in a round would keep a station from judging it."""
 _GROUP_SENSORS: Final = 4
@@ -130,14 +132,14 @@ class Fetches:
         self._requests = {name: each for name, each in self._requests.items() if each.until >= oldest}
         self._given_up &= self._requests.keys()
 
-    def spent(self, kind: str, cause: str, round: int, site: Site) -> str | None:
-        """Which budget has no room for one more in that round, in words."""
+    def spent(self, kind: str, cause: str, round: int, site: Site, share: float = 1) -> str | None:
+        """Which budget has no room for one more in that round, within that share of it, in words."""
         alike = (each for each in [*self._requests.values()] if each.cause == cause)
         rounds = [
             each.asked if cause == OPERATOR else each.round for each in alike if each.id.startswith(kind)
         ]
         for most, hours, words in zip(BUDGETS[kind, cause], (1, 24), ("an hour", "a day"), strict=True):
-            if sum(each > round - hours * hour_rounds(site.round_slots) for each in rounds) >= most:
+            if sum(each > round - hours * hour_rounds(site.round_slots) for each in rounds) >= share * most:
                 return f"{most} in {words}"
         return None
 
@@ -172,9 +174,10 @@ class Fetches:
                     decision, site, newest, (*_subjects(rise), rise.sensors[0][0])[0], recorded
                 )
                 yield replace(request, cause=cause, alarm=alarm)
+            share = _SLIGHT_SHARE if rise.reading and rise.severity == 1 else 1
             for sensor in _subjects(rise) if recorded else ():
                 is_fresh = self._last(histories_of(sensor)) > round - _SAME_EVENT_ROUNDS
-                if not (is_fresh or self.spent(HISTORY, cause, round, site)):
+                if not (is_fresh or self.spent(HISTORY, cause, round, site, share)):
                     yield replace(self.history_request(sensor, round, site, newest), cause=cause, alarm=alarm)
 
     def pieces(self, offers: list[Fetched], newest: int, site: Site) -> list[Pieces]:
