@@ -107,3 +107,5 @@ def test_a_value_that_is_older_than_the_last_listing_is_not_called_back(tmp_path
         assert resettable(cluster)["S4"]["back"] == "unknown"
         cluster.save(values=[Value(4, 4027, 1)])
         assert resettable(cluster)["S4"]["back_reason"] == "it has not moved"
+        cluster.save(values=[Value(4, 3000, 1)])
+        assert "only since it rose" in resettable(cluster)["S4"]["back_reason"]

@@ -26,6 +26,7 @@ class BackAnswer(NamedTuple):
 
 
 _NOT_BACK: Final = BackAnswer("not back", "its value has not come back")
+_MOVED: Final = BackAnswer("not back", "it has moved only since it rose, by damage or by a repair")
 _REBASED: Final = BackAnswer("unknown", "its baseline or unit has changed, which can hide damage")
 DISPROVED: Final = BackAnswer("back", "a fuller verdict has shown that it was no outlier")
 
@@ -62,7 +63,7 @@ def of_outlier(values: AlarmValues, is_fresh: bool) -> BackAnswer:
         return move is not None and abs(move) < min(threshold, abs(move - rise) if had_moved else threshold)
 
     if not is_back(_move(before, latest)):
-        return _REBASED if is_back(latest.value - before.value) else _NOT_BACK
+        return _REBASED if is_back(latest.value - before.value) else _NOT_BACK if had_moved else _MOVED
     if not is_fresh:
         return BackAnswer("unknown", "no value has been saved since it was last listed")
     return BackAnswer("back", "it is back at its value from before" if had_moved else "it has not moved")
