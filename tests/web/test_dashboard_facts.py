@@ -84,10 +84,12 @@ def test_the_log_has_revisions_and_pins_in_their_places(cluster, visit):
     cluster.edit("Too low", toml={"microstrain": "ppm"})
     cluster.save(outliers=[4])
     cluster.save(outliers=[4, 6], times=3)
+    cluster.save(outliers=[4, 6])
+    post(cluster, "sensor/pin", name="S9", pinned=False, operator="night shift")
     rows = visit(f"{cluster.urls[0]}/#tab=log").locator("#list tbody tr")
-    expect(rows).to_contain_text(
-        ["S6Raised", "Revision 1Saved: Too low", "S9Pinned by day shift", "S4Raised"]
-    )
+    pins = ["S9Unpinned by night shift", "S9Pinned by day shift"]
+    expect(rows).to_contain_text([pins[0], "S6Raised", "Revision 1Saved: Too low", pins[1], "S4Raised"])
+    expect(visit(f"{cluster.urls[0]}/#tab=log&about=S9").locator("#list tbody tr")).to_contain_text(pins)
 
 
 def test_a_revision_names_a_sensor_of_each_alarm_that_it_ended(cluster, visit):

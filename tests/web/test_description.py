@@ -32,6 +32,7 @@ def url(tmp_path_factory):
         cluster.pending += [decide(cluster.site, number, [4]) for number in (12, 13, 14)]
         works = {"sensors": ["S20"], "region": {"x": [30, 31]}, "seconds": 60}
         http.post(f"{cluster.urls[0]}/api/works", json=works).raise_for_status()
+        http.post(f"{cluster.urls[0]}/api/sensor/pin", json={"name": "S2"}).raise_for_status()
         http.post(f"{cluster.urls[0]}/api/users", json={"name": "Wall", "role": "viewer"}).raise_for_status()
         save_medians(cluster, unruly_batches(0, 40, 30, 3))
         cluster.saving = False
@@ -75,7 +76,7 @@ def test_every_answer_fits_its_schema(url):
                 answer, content["application/json"]["schema"], description["components"]["schemas"]
             ), path
             checked += 1
-    assert checked == 36
+    assert checked == 37
 
 
 def test_the_manual_names_every_route_and_metric(url):

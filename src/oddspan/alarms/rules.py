@@ -199,7 +199,9 @@ class Tracker(Struct, omit_defaults=True):
         elif newest is not None and name.kind in COUNTED:
             self._tracks_of(name.kind).begin(sensors, newest + 1, quiet=0)
 
-    def take_over(self, alarms: list[tuple[StoredAlarm, bool]], due: set[int], site: Site, notes: int) -> None:
+    def take_over(
+        self, alarms: list[tuple[StoredAlarm, bool]], due: set[int], site: Site, notes: int
+    ) -> None:
         """These are the active alarms, whatever it has found. Each says if it found their last rise too.
 
         It keeps its counts. What it has told in vain counts from nothing, but for an absence that lasts,

@@ -819,6 +819,17 @@ class Watched:
 
 
 @dataclass(frozen=True)
+class PinChange:
+    """An operator has pinned a sensor or, unless `pinned`, has unpinned it."""
+
+    sensor: str
+    pinned: bool
+    time: str
+    operator: str
+    comment: str
+
+
+@dataclass(frozen=True)
 class Region:
     """A box, in metres and with its faces. It has no limit along an axis that is null."""
 

@@ -14,12 +14,13 @@ from oddspan.alarms.events import StoredAction, StoredAlarm, StoredEvent
 from oddspan.alarms.findings import LogPosition, WorksEvent
 from oddspan.alarms.judge import ChargeReport, JudgeState, Planned, Unsaved
 from oddspan.alarms.limits import Incident
+from oddspan.alarms.notes import Pin
 from oddspan.alarms.rules import LATCHED, Tracker
 from oddspan.alarms.runs import ListRun, Runs, blocks_holding
 from oddspan.alarms.works import Booking
 from oddspan.api.models import AlarmState, ChangeKind
 from oddspan.history.histories import Histories
-from oddspan.history.ledger import SPACING, STATES, Filed
+from oddspan.history.ledger import PIN, SPACING, STATES, Filed
 from oddspan.log.decision import Ranges
 from oddspan.site.history import History
 from oddspan.site.model import Site
@@ -226,6 +227,12 @@ class Episodes:
 
     def pins(self) -> dict[int, StoredAction]:
         return self.memory.pins
+
+    def pinnings(self, offset: int, limit: int) -> list[tuple[Pin, StoredAction]]:
+        """Each pinning and unpinning, the newest first."""
+        query = "SELECT body, deed FROM pins JOIN acts USING (note) ORDER BY note DESC LIMIT ? OFFSET ?"
+        rows = self._db.execute(query, (limit, offset))
+        return [(PIN.decode(body), _DEED.decode(deed)) for body, deed in rows]
 
     def works(self, offset: int, limit: int) -> list[Planned]:
         live = self.tracker.schedule.bookings

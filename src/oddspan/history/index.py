@@ -38,7 +38,7 @@ CHECKPOINT_LISTINGS: Final = 100_000
 A large checkpoint waits for half as many as it has bytes, and so adds under half to what the rounds take.
 """
 
-_VERSION: Final = 45
+_VERSION: Final = 46
 _RECALLED_DELAYS: Final = 8
 """So many times `on_rounds` before an earlier release's checkpoint show how far its counts had got."""
 _NOTES_AT_ONCE: Final = 2048

@@ -8,7 +8,7 @@ from msgspec import Struct, field
 
 from oddspan.alarms.events import StoredAction, StoredAlarm
 from oddspan.alarms.findings import Finding, Findings, FindingsPart, LogPosition, Started, decoded
-from oddspan.alarms.notes import Delivered
+from oddspan.alarms.notes import Delivered, Pin
 from oddspan.alarms.runs import blocks_tiling
 from oddspan.alarms.works import works_name
 from oddspan.api.models import ActionKind, AlarmState
@@ -21,6 +21,7 @@ STATES: Final[tuple[AlarmState, ...]] = ("new", "standing", "shelved", "returned
 SCHEMA: Final = """
 CREATE TABLE acts (note INTEGER PRIMARY KEY, nonce BLOB, body BLOB, deed BLOB, refusal TEXT);
 CREATE INDEX by_nonce ON acts (nonce);
+CREATE TABLE pins (note INTEGER PRIMARY KEY);
 CREATE TABLE alarms (
     id TEXT PRIMARY KEY, tag TEXT, raised INTEGER, cleared INTEGER, ended_by INTEGER,
     state INTEGER,         -- a place in STATES
@@ -47,6 +48,7 @@ _SLOW: Final = 0
 _LOST: Final = "this action was given up as damaged, so its operator and its time are not known"
 _Entry = Findings | FindingsPart | Delivered | Started
 _ENTRY: Final[msgspec.msgpack.Decoder[_Entry]] = msgspec.msgpack.Decoder(_Entry)
+PIN: Final = msgspec.msgpack.Decoder(Pin)
 _FINDING: Final = msgspec.msgpack.Decoder(Finding)
 _encode: Final = msgspec.msgpack.encode
 
@@ -158,6 +160,8 @@ class FindingTables:
         if outcome := finding.outcome:
             time_ms = outcome.deed and outcome.deed.time_ms
             self._acts.append((*outcome[:3], outcome.deed and _encode(outcome.deed), outcome.refusal))
+            if outcome.deed and decoded(PIN, outcome.body):
+                self._db.execute("REPLACE INTO pins VALUES (?)", (outcome.note,))
         for event in finding.events:
             when = event.time_ms or time_ms, event.round, event.revision
             rows.append((*when, event.alarm.id, event.act, event.change, _encode(event)))

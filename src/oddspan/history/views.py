@@ -11,6 +11,7 @@ from oddspan.alarms.absences import absence_severity
 from oddspan.alarms.events import Rise, StoredAction, StoredAlarm, StoredSample
 from oddspan.alarms.judge import ChargeReport, Planned
 from oddspan.alarms.limits import Incident
+from oddspan.alarms.notes import Pin
 from oddspan.alarms.rules import Tracker
 from oddspan.alarms.runs import ListRun
 from oddspan.alarms.stretches import is_among, overlay, union
@@ -266,6 +267,11 @@ class AlarmViews(Views):
             for under, sensors in ((latest, coming), (views, wanted))
             for place in under.places(sensors)
         ]
+
+    def pinning(self, pin: Pin, deed: StoredAction) -> models.PinChange:
+        return models.PinChange(
+            self.under()._site.names[pin.sensor], pin.pinned, **vars(self._signature(deed))
+        )
 
     def works(self, episodes: Episodes, listed: Iterable[Planned], now_ms: int | None) -> list[models.Works]:
         schedule, latest = episodes.tracker.schedule, self.under()

@@ -6,7 +6,7 @@ from typing import Annotated, Final
 from fastapi import APIRouter, HTTPException, Query, Response
 
 from oddspan.alarms.notes import Pin
-from oddspan.api.models import RoundValues, SensorValue, Trend, Watched
+from oddspan.api.models import PinChange, RoundValues, SensorValue, Trend, Watched
 from oddspan.api.periods import NEVER_MS
 from oddspan.api.times import unix_ms
 from oddspan.api.trends import POINTS
@@ -14,6 +14,7 @@ from oddspan.log.decision import ranges
 from oddspan.web.actions import UNKNOWN, Key, Signed, nonce_for, save_once, sensor_number
 from oddspan.web.mistakes import Moment
 from oddspan.web.pages import JsonPage
+from oddspan.web.routes_alarms import Number
 from oddspan.web.routes_rounds import MAX_PAGE, After, AfterLate, Limit
 from oddspan.web.service import Station, answer
 from oddspan.web.turns import in_turn
@@ -113,6 +114,13 @@ async def trend(
 async def watched(station: Station) -> Response:
     """The sensors whose exact values are to be fetched in every round, the most wanted first."""
     return answer(await station.ask(station.views.watched))
+
+
+@router.get("/pins", response_model=list[PinChange])
+async def pins(station: Station, offset: Number = 0, limit: Limit = 100) -> Response:
+    """Every pinning and unpinning, the newest first."""
+    page = await station.ask(lambda index: index.pinnings(offset, min(limit, MAX_PAGE)))
+    return answer(await asyncio.to_thread(lambda: [station.views.pinning(*each) for each in page]))
 
 
 @router.post("/sensor/pin", response_model=list[Watched], responses=UNKNOWN)

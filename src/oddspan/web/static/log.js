@@ -60,17 +60,20 @@ function unknown(typed, roster) {
   return [note(`Several sensors match ${typed}. Choose one:`), matchList(names, choice)];
 }
 
-/** What has happened without an event: revisions, the pins that stand, and works that ran their time. */
-function otherEntries(revisions, watched, works, isAbout) {
+/** What has happened without an event: revisions, pins, and works that ran their time. */
+function otherEntries(revisions, pins, works) {
   const revised = ({ revision, round, time, changes, operator, comment }) => ({
     ...{ round, time, title: `Revision ${revision}` },
     words: [actionWords({ change: "revised", operator, comment }), changes.map((change) => note(sentence(change)))],
   });
-  const pinned = ({ place, pin }) => ({ time: pin.time, title: sensorLink(place.name, "pin"), words: actionWords({ change: "pinned", ...pin }) });
+  const pinned = (pin, place) => ({
+    ...{ time: pin.time, title: sensorLink(pin.sensor, `pin ${place}`) },
+    words: actionWords({ ...pin, change: pin.pinned ? "pinned" : "unpinned" }),
+  });
   const ranOut = ({ id, sensors, end }) => ({ time: end, title: alarmTitle({ works: { id }, sensors }), words: "Ran out" });
   return [
     ...revisions.filter(({ revision, round }) => revision > 0 && round !== null).map(revised),
-    ...watched.filter(({ place, pin }) => pin && isAbout({ ranges: [[place.number, place.number + 1]] })).map(pinned),
+    ...pins.map(pinned),
     ...works.filter(({ state, ended }) => state === "over" && !ended).map(ranOut),
   ];
 }
@@ -82,7 +85,7 @@ function merged(events, others) {
   return [...events.flatMap((event) => [...newerThan(event), event]), ...left];
 }
 
-export function logList({ chosen, roster, events, revisions, watched, works, act, changed }) {
+export function logList({ chosen, roster, events, revisions, pins, works, act, changed }) {
   // As typed first: it may be the whole name of a sensor that the roster lacks.
   const typed = chosen.about;
   const about = typed && typed === inexact ? (roster.meant(typed) ?? typed) : typed;
@@ -120,7 +123,8 @@ export function logList({ chosen, roster, events, revisions, watched, works, act
   // A page reaches from its oldest event up to the oldest of the page before.
   const first = value.length > PAGE_EVENTS ? Date.parse(page.at(-1).time) + 1 : Date.parse(chosen.from ?? "") || -Infinity;
   const stop = turned.ends.length > 0 ? Date.parse(turned.ends.at(-1).time) + 1 : until;
-  const others = otherEntries(revisions().value ?? [], watched ?? [], its ?? [], isAbout);
+  const pinnings = (pins().value ?? []).filter((each) => !about || each.sensor === about);
+  const others = otherEntries(revisions().value ?? [], pinnings, its ?? []);
   // A shared alarm may have had events before this sensor joined it.
   const own = page.filter(({ sensors }) => !sensor || !sensors.exact || isAbout(sensors));
   const shown = merged(own.map(entry), others.filter(({ time }) => first <= Date.parse(time) && Date.parse(time) < stop));

@@ -231,6 +231,7 @@ function renderSite(site, chosen, stale) {
     events: (path) => want("the log", path, version),
     exceedances: (what, path) => want(what, path, version),
     late: (path) => want("the late verdicts", path, status.late),
+    pins: () => want("the pins", "/api/pins?limit=1000", version),
     revisions: () => want("the revisions", "/api/revisions", version),
   });
   showTimeline(want("the timeline", timelinePath(round ?? saved, saved), saved).value, scene?.view.round);

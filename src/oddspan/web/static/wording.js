@@ -76,6 +76,7 @@ const ACTIONS = {
   works_ended: "Ended",
   revised: "Saved",
   pinned: "Pinned",
+  unpinned: "Unpinned",
 };
 
 /** Who did what, and what they wrote. A program may act without a name. */
