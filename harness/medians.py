@@ -56,7 +56,7 @@ def weather(sensors, times_s, seed=0):
     """Raw values that follow the day's warmth, with holes in both."""
     rng, days = np.random.default_rng([seed, 7]), np.asarray(times_s)[:, None] / 86400
     celsius = 12 + 6 * np.sin(2 * np.pi * days) + rng.normal(0, 2, sensors)
-    values = rng.normal(1000, 30, sensors) + 3 * celsius + rng.normal(0, 3, celsius.shape)
+    values = rng.normal(600, 30, sensors) + 3 * celsius + rng.normal(0, 3, celsius.shape)
     celsius = (celsius + rng.normal(0, 0.1, celsius.shape)).round(2)
     values[rng.random(values.shape) < 0.02], celsius[rng.random(values.shape) < 0.02] = np.nan, np.nan
     return values.round(3), celsius

@@ -14,6 +14,7 @@ from oddspan.site.history import History
 
 FILES = [
     "alarms.jsonl",
+    "archive.parquet",
     "events.jsonl",
     "exceedances.jsonl",
     "histograms.jsonl",
@@ -42,7 +43,7 @@ def test_runs_side_by_side_on_one_and_three_hosts_write_the_same_exact_files(tmp
     assert sorted(os.listdir(one)) == sorted([*FILES, "trace.parquet"])
     assert sorted(os.listdir(three)) == FILES
     for name in FILES:
-        assert (one / name).read_text() == (three / name).read_text()
+        assert (one / name).read_bytes() == (three / name).read_bytes()
     rounds = [json.loads(line) for line in (one / "rounds.jsonl").read_text().splitlines()]
     assert [each["status"] for each in rounds] == ["complete"] * 6
     assert_exact(site, rounds)

@@ -41,6 +41,7 @@ class FeedLink:
         """When a verdict was last saved, or none was unsaved."""
         self._sent: dict[str, tuple[int, float]] = {}
         """By station, the first verdict of the last batch, and when that went."""
+        self._archived: list[bytes] = []
         self._beat, self._delivered_s = self._report(), time.monotonic()
         handler = Handler(StationToGateway, self._receive, lambda _: self._send_beat(), self._forget)
         self.uplink = Uplink(cluster, cluster.peer_name(0), site.round_slots, handler, self._send_beat)
@@ -106,6 +107,15 @@ class FeedLink:
             if wanted < self._spool.state.serial and (receipt.wanted != sent or now_s - sent_s > REPEAT_S):
                 self._sent[station] = receipt.wanted, now_s
                 self.uplink.send(self._report(self._batch(wanted)), [station])
+        self._deliver_medians()
+
+    def _deliver_medians(self) -> None:
+        if (voice := self.voice) and voice.leads:
+            archived, self._archived = self._archived, []
+            with self._spool.transaction():
+                due = self._spool.medians.exchange(self.history, voice, archived, time.time())
+            if due:
+                self.uplink.send(structs.replace(self._report(), medians=due), [self._client.voice or ""])
 
     def _batch(self, first: int) -> list[FedVerdict]:
         sql = "SELECT serial, digest, body FROM outbox WHERE serial >= ? ORDER BY serial LIMIT ?"
@@ -141,6 +151,7 @@ class FeedLink:
                 )
             client.change_log(reply.log)
         client.hear(station, reply)
+        self._archived += reply.archived
         client.follower.take(reply)
         if not client.awaits_revisions and (missed := client.missed_revisions()):
             client.follower.take(missed)

@@ -20,7 +20,7 @@ import numpy as np
 from msgspec import structs
 from numpy.typing import NDArray
 
-from oddspan.feed import rivals
+from oddspan.feed import medians, rivals
 from oddspan.feed.ahead import AHEAD_US
 from oddspan.feed.cells import FIELDS, STEP_CELLS, OpenRound, RoundRecords, Taken, packed
 from oddspan.feed.notices import Notices
@@ -73,6 +73,7 @@ class Rounds:
         self.cells.put(Layer.READINGS, Taken._make(each[fits] for each in blanked), self.cells.news_s)
         self._unlisted.revise(self.intervals)
         self._reports.revise(site)
+        medians.keep_earlier(self._spool, self.cells, self.intervals, now_s)
         valued = np.frombuffer(self._spool.recall("valued", bytes) or b"", "<i8")
         self._valued = np.pad(valued, (0, self.cells.width - len(valued)))
         """By column, the last place at which it had a reading, or before it first showed that it has none."""
@@ -251,6 +252,7 @@ class Rounds:
         np.putmask(self._valued, (self._valued == 0) & ~unheard, this.place - self.intervals.latest.pace)
         np.maximum(self._valued, this.place * this.covered, out=self._valued)
         self._limits.close(this)
+        medians.keep_readings(self._spool, self.cells, self.intervals, hearings, self._now_s)
         waits = (this.opened_s, self._state.serial - 1) if put_off else (None, None)
         row = *waits, *map(packed, (this.covered, this.doubted, this.unheard)), this.place
         changes = "opened_s = ?, awaits = ?, covered = ?, doubted = ?, unheard = ?"

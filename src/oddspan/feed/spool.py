@@ -19,6 +19,7 @@ from typing import Any, Final, NamedTuple, TypeVar
 from msgspec import Struct, field, msgpack
 
 from oddspan.errors import UserError
+from oddspan.medians.book import MedianBook
 from oddspan.protocol.names import CLOCK_BITS, Names, RoundName
 
 FILE: Final = "feed.sqlite"
@@ -278,6 +279,7 @@ class FeedSpool:
         self._stored: bytes = (self.db.execute("SELECT body FROM state").fetchone() or (b"",))[0]
         with self.transaction():
             self.state = msgpack.decode(self._stored, type=FeedState) if self._stored else FeedState()
+            self.medians = MedianBook(self.db)
 
     def _copy_to(self, path: Path) -> None:
         """It has the only copy of unsaved records, so none must rest on a migration alone."""

@@ -75,6 +75,10 @@ class MedianBook:
         )
         self._seated: tuple[Site, NDArray[np.int64], NDArray[np.int64]] | None = None
 
+    @property
+    def is_empty(self) -> bool:
+        return not self._column_of
+
     def take(
         self,
         time_ms: int,
@@ -124,19 +128,23 @@ class MedianBook:
         return in_batches(rows)
 
     def _rows(self, history: History, block: int) -> Iterator[tuple[int, MedianRow]]:
-        """Each with its column. A block that was read under a revision which the log has lost has none."""
+        """Each with its column. It has none if it knows a round only by a revision that the log has lost."""
         site_of, own = dict(zip(history.digests, history.sites, strict=True)), {"block": block}
-        digests = [digest for (digest,) in self._db.execute(f"SELECT under {_ROUNDS} ORDER BY rowid", own)]
-        if not site_of.keys() >= set(digests):
+        rounds = self._db.execute(f"SELECT time_ms, under {_ROUNDS} ORDER BY rowid", own).fetchall()
+        if {time_ms for time_ms, _ in rounds} != {time_ms for time_ms, under in rounds if under in site_of}:
             return
-        sites, size = [site_of[each] for each in digests], _CHUNK_CELLS // len(digests) + 1
+        sites, size = (
+            [site_of[under] for _, under in rounds if under in site_of],
+            _CHUNK_CELLS // len(rounds) + 1,
+        )
         numbers = self._numbers(max(sites, key=lambda site: site.revision))
         for first in range(0, len(numbers), size):
-            sensors, part = numbers[first : first + size], (1 + first * _CELL.itemsize, size * _CELL.itemsize)
-            found = self._db.execute(
-                f"SELECT substr(cells, {part[0]}, {part[1]}) {_ROUNDS} ORDER BY rowid", own
+            sensors, part = (
+                numbers[first : first + size],
+                f"{first * _CELL.itemsize + 1}, {size * _CELL.itemsize}",
             )
-            cells = np.array([_cells(body, len(sensors)) for (body,) in found])
+            found = self._db.execute(f"SELECT under, substr(cells, {part}) {_ROUNDS} ORDER BY rowid", own)
+            cells = np.array([_cells(body, len(sensors)) for under, body in found if under in site_of])
             column_of = {sensor: first + place for place, sensor in enumerate(sensors.tolist())}
             for row in rows_of(block, sites, sensors, cells["value"], cells["celsius"]):
                 yield column_of[row.sensor], row
@@ -154,14 +162,16 @@ class MedianBook:
                 self._db.execute(f"DELETE {_ROUNDS}", {"block": block})
                 self._db.execute("DELETE FROM median_blocks WHERE block = ?", (block,))
 
-    def exchange(self, history: History, leader: StationToGateway, now_s: float) -> list[MedianBatch]:
-        """Takes a leader's reply, with all receipts since the last call. Returns the batches to send now."""
+    def exchange(
+        self, history: History, leader: StationToGateway, receipts: list[bytes], now_s: float
+    ) -> list[MedianBatch]:
+        """Takes a leader's last reply, and the receipts since the last call. Returns what to send now."""
         db, outbox, log = self._db, self._outbox, f"{leader.log} {leader.last_loss}"
         for batch in self.new_batches(history, now_s):
             under = history.digests[max(row.revision for row in batch.rows)]
             sql = "INSERT OR IGNORE INTO median_batches VALUES (NULL, ?, ?, '', NULL, ?)"
             db.execute(sql, (batch.digest, under, msgpack.encode(batch)))
-        for digest in leader.archived:
+        for digest in receipts:
             db.execute(
                 "UPDATE median_batches SET saved_in = ?, saved_s = ? WHERE digest = ?", (log, now_s, digest)
             )

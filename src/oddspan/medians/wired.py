@@ -9,7 +9,6 @@ from pathlib import Path
 from typing import Final, NamedTuple
 
 import numpy as np
-from msgspec import structs
 from numpy.typing import NDArray
 
 from oddspan.medians.book import MedianBook
@@ -56,7 +55,7 @@ class GatewayMedians:
         self._lock = threading.Lock()
         """For what follows."""
         self._rounds = deque[TakenRound]()
-        self._heard: tuple[History, StationToGateway] | None = None
+        self._heard: tuple[History, StationToGateway, list[bytes]] | None = None
         self._saved: Saved | None = None
         self._due: list[MedianBatch] = []
         self._is_woken = False
@@ -69,8 +68,8 @@ class GatewayMedians:
 
     def hear(self, history: History, leader: StationToGateway) -> None:
         with self._lock:
-            receipts = [*(self._heard[1].archived if self._heard else ()), *leader.archived]
-            self._heard, self._saved = (history, structs.replace(leader, archived=receipts)), leader.saved
+            receipts = [*(self._heard[2] if self._heard else ()), *leader.archived]
+            self._heard, self._saved = (history, leader, receipts), leader.saved
             self._wake()
 
     def due(self) -> list[MedianBatch]:
