@@ -89,6 +89,11 @@ def test_a_sample_that_gives_no_record_adds_nothing(add, content):
     assert isinstance(done.exception, UserError) and table is None
 
 
+def test_line_protocol_is_not_taken_for_a_table(add):
+    done, table = add("strain,host=a,sensor=H1 value=601.1 1774425600000000000", *TOPIC, "--yes")
+    assert table is None and 'give Telegraf data_format = "json"' in done.output
+
+
 def test_a_name_is_not_added_twice(add):
     add(content := f"time,H1\n{TIME},601\n", "--yes")
     assert "has a source 'pier' already" in str(add(content, "--yes")[0].exception)

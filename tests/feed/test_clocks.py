@@ -7,6 +7,8 @@ from zoneinfo import ZoneInfo
 import pytest
 
 from harness.feeds import Logger, append, readings, wired_site
+from oddspan.feed import pieces
+from oddspan.feed.held import Stage
 from oddspan.log.decision import ranges
 from oddspan.site.load import load_site
 
@@ -477,3 +479,30 @@ def test_a_file_s_first_record_is_not_misdated_by_a_cut_unix_time(begin, path):
     append(path, logger.header + in_unix_time(logger, 0, 10)[:9] + in_unix_time(logger, 1, 10))
     times_s = {each.time_ms / 1000 for each in bench.run(30) if each.covered}
     assert times_s <= {logger.start_s + 30}
+
+
+@pytest.mark.parametrize("way", ["file", "messages"])
+@pytest.mark.parametrize("held", [7, 10, 13, 15])
+def test_new_lines_of_autumn_s_hours_wait_for_those_that_are_being_mended(
+    begin, path, tmp_path, monkeypatch, way, held
+):
+    """Each step reads one held piece again, and the logger is late."""
+    monkeypatch.setitem(pieces.STEP_BYTES, Stage.AGAIN, 1)
+    bench, logger = begin(at=30, round_seconds=600, start_s=AUTUMN_S)
+
+    def send(record):
+        line = local(logger, record, long=False)
+        if way == "file":
+            return append(path, logger.header.replace("time", "Zeit") * (not record) + line)
+        cells = dict(zip(["Zeit", *logger.names], line.strip().split(","), strict=True))
+        return bench.hear(("pier", json.dumps(cells)))
+
+    for record in range(held):
+        send(record)
+        assert bench.run(1) == []
+    bench.revise(wired_site(tmp_path / "revised", 8, 600, f'{BERLIN}\ntime_column = "Zeit"'))
+    for record in range(held, 20):
+        send(record)
+    bench.run(100)
+    found = {(each.time_ms / 1000 - AUTUMN_S) / 600: readings(each) for each in bench.verdicts()}
+    assert found == {record: logger.values(record) for record in range(20)} and "kept" not in bench.warning

@@ -273,3 +273,21 @@ def test_a_wildcard_in_ignore_hides_no_damaged_line_and_no_new_header(begin, pat
     bench, logger = begin(at=1, more=declared(path, 'ignore = ["*", "n"]'))
     append(path, f"n,time,H1,H2\n1,{TIME},601,602\n2,noon,1,2\nn,time,H2,H1\n3,{logger.stamp(1)},604,603\n")
     assert judged(bench) == [601, 602, 603, 604] and "'noon' is not a date" in bench.warning
+
+
+def test_a_date_without_its_time_of_day_is_not_read_as_midnight(begin, path):
+    bench, _ = begin(more=declared(path, 'time_column = ["day", "hour"]\ntime_zone = "UTC"'))
+    append(path, "day,hour,H1\n2027-03-25,,1\n2027-03-25,08:00:00,601\n")
+    assert judged(bench) == [601] and "this record has no time" in bench.warning
+
+
+@pytest.mark.parametrize("twice", ['"H1": 1, "H1": 2', '"H1": NaN, "H1" : 2'])
+def test_a_message_that_has_a_key_twice_is_held(begin, twice):
+    messages = f'{{"time": "{TIME}", {twice}}}', f'{{"time": "{TIME.replace(":", r"_u003a")}", "H2": 602}}'
+    bench = heard(begin, 'format = "json"', *(each.replace("_", "\\") for each in messages))
+    assert judged(bench) == [602] and "has a key twice" in bench.warning
+
+
+def test_the_advice_for_a_preset_s_source_names_only_what_its_user_has_to_write(begin):
+    bench = heard(begin, f'format = "chirpstack"\n{LORA}', chirpstack("X1", TIME, WARM))
+    assert judged(bench) == [] and 'set ignore = ["X1"]' in bench.warning

@@ -52,9 +52,9 @@ def test_no_depth_of_json_ends_the_feed(begin, path):
 
 def test_an_error_that_nobody_foresaw_holds_only_its_line(begin, path, monkeypatch):
     bench, logger = begin(at=3)
-    read = meanings.as_us
+    read = meanings._zoned
     with monkeypatch.context() as patch:
-        patch.setattr(meanings, "as_us", lambda x: 1 / 0 if x.isoformat() == logger.stamp(1) else read(x))
+        patch.setattr(meanings, "_zoned", lambda x: 1 / 0 if x == logger.stamp(1) else read(x))
         append(path, logger.header + logger.lines(range(3)))
         assert [each.covered for each in bench.run(15)] == [8, 0, 8] and "ZeroDivisionError" in bench.warning
     bench.restart()

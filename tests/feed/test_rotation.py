@@ -615,3 +615,46 @@ def test_a_namesake_s_copy_in_a_neighbouring_folder_gives_no_warning(begin, path
     append(path, logger.header + logger.lines([0]))
     assert_all_judged(bench, logger, [0])
     assert not bench.warning
+
+
+def link_through(path, days, texts, bench=None):
+    """With `bench`, the feed looks once, after the first day."""
+    (path.parent / "days").mkdir()
+    for day, text in enumerate(texts):
+        append(path.parent / "days" / days.format(day + 1), text)
+        path.unlink(missing_ok=True)
+        path.symlink_to(f"days/{days.format(day + 1)}")
+        if bench and day == 0:
+            bench.run()
+
+
+DAYS = "day-{}.csv", "day{}.csv", "Table1_2027030{}.csv", "20270325_0{}0000.csv"
+
+
+@pytest.mark.parametrize("days", DAYS)
+@pytest.mark.parametrize("order", [1, -1])
+def test_a_declared_link_s_headless_days_keep_the_head_of_a_first_that_was_never_seen_behind_it(
+    begin, path, days, order
+):
+    paths = [str(path), f"{path.parent}/days/*"][::order]
+    bench, logger = begin(path.with_name("none.csv"), at=3, more=f"[sources.pier]\npaths = {paths}")
+    link_through(path, days, [logger.header + logger.lines([0]), logger.lines([1]), logger.lines([2])])
+    assert_all_judged(bench, logger, range(3))
+
+
+@pytest.mark.parametrize("days", DAYS)
+def test_a_link_s_headless_day_has_the_head_of_the_missed_day_before(begin, path, days):
+    bench, logger = begin(at=3)
+    turned = f"time,{','.join(logger.names[::-1])}\n"
+    texts = logger.header + logger.lines([0]), turned + logger.lines([1]), logger.lines([2])
+    link_through(path, days, texts, bench)
+    wanted = [logger.values(1)[::-1], logger.values(2)[::-1]]
+    assert [readings(each) for each in bench.run(20)] == wanted
+
+
+def test_a_headless_file_takes_no_head_from_another_table_behind_a_link(begin, path):
+    bench, logger = begin(path, f"{path.parent}/days/*", at=3)
+    link_through(path, "Table1_2027030{}.csv", [logger.header + logger.lines([0])], bench)
+    append(path.parent / "days" / "Table2_20270301.csv", logger.lines([1]))
+    assert_all_judged(bench, logger, [0])
+    assert "Lines that are kept" in bench.warning

@@ -4,7 +4,6 @@ import pytest
 
 from harness.feed_damage import damage
 from harness.feed_trials import Trial
-from harness.known import known_issue, symptom
 
 
 @pytest.mark.parametrize(
@@ -63,12 +62,15 @@ def test_no_damaged_file_or_message_ends_the_feed_or_costs_a_later_record(tmp_pa
     damage(seed, tmp_path)
 
 
-@pytest.mark.parametrize("seed", [4, 13, 33, 8000363, *range(200, 216)])
+@pytest.mark.parametrize("seed", [4, 13, 33, 8000363, 9000493, *range(200, 216)])
 def test_each_record_of_declared_and_fast_loggers_is_judged_once_or_held(tmp_path, seed):
     Trial(seed, tmp_path, works=seed % 4 > 0, setbacks=seed % 3 > 0, declared=True).play()
 
 
-@known_issue("a link's headless file is held for good; its first target seems to have gone unseen")
-def test_a_declared_link_that_moves_on_at_once_keeps_its_head(tmp_path):
-    with symptom(AssertionError, "54 records were not judged"):
-        Trial(9000493, tmp_path, works=True, setbacks=True, declared=True).play()
+@pytest.mark.parametrize("seed", [7100277, 7100493, 7100534])
+def test_a_logger_keeps_its_hour_of_autumn_through_two_revisions_that_mend_held_lines(tmp_path, seed):
+    Trial(seed, tmp_path, works=seed % 4 > 0, setbacks=seed % 3 > 0, declared=True).play()
+
+
+def test_a_headless_file_keeps_the_head_of_a_copy_from_before_its_source_was_declared(tmp_path):
+    Trial(7100437, tmp_path, works=True, setbacks=True, declared=True).play()

@@ -5,6 +5,7 @@ Values are raw, and keep the label of their unit, so they mean the same under an
 """
 
 import zlib
+from collections.abc import Iterator
 from dataclasses import dataclass, replace
 from typing import Final, NamedTuple, TypeVar
 
@@ -29,6 +30,8 @@ _STORED: Final = np.dtype([("offset_s", "<f4"), ("value", "<f8")])
 _CELL: Final = np.dtype([*_STORED.descr, ("label", "<u2")])
 _NO_RECORD: Final = np.array((np.nan, np.nan, 0), _CELL)
 
+Cells = NDArray[np.void]
+Chosen = NDArray[np.bool_]
 _Each = TypeVar("_Each", bound=np.generic)
 
 
@@ -43,6 +46,9 @@ class Taken(NamedTuple):
     blanked: NDArray[np.float64]
     """Each value that its revision has made no reading, and NaN for all others."""
 
+    def only(self, chosen: Chosen) -> "Taken":
+        return self if chosen.all() else Taken._make(each[chosen] for each in self)
+
 
 @dataclass
 class OpenRound:
@@ -50,17 +56,17 @@ class OpenRound:
     opened_s: float | None
     """When the first record came that is yet to be judged."""
     touched_s: float
-    covered: NDArray[np.bool_]
-    doubted: NDArray[np.bool_]
+    covered: Chosen
+    doubted: Chosen
     """Readings that came behind later ones, in the place of forgotten ones. The log shows if they are new."""
-    unheard: NDArray[np.bool_]
+    unheard: Chosen
     """The sensors of which no verdict has had a record, not even one without a reading."""
-    cells: NDArray[np.void]
+    cells: Cells
     """By column and layer."""
     recalled: NDArray[np.float64] | None = None
     """Readings that only the log has, less their baselines. They are never stored."""
 
-    def only(self, columns: NDArray[np.bool_]) -> "OpenRound":
+    def only(self, columns: Chosen) -> "OpenRound":
         """As if no other sensor had a record."""
         if columns.all():
             return self
@@ -74,13 +80,22 @@ class _Arrivals(NamedTuple):
     rows: NDArray[np.int64]
     """Each one's round, by its index among those that are loaded."""
     sensors: NDArray[np.int64]
-    new: NDArray[np.void]
-    behind: NDArray[np.bool_]
+    new: Cells
+    behind: Chosen
     """It came after a later one of its sensor."""
-    apart: NDArray[np.bool_]
+    apart: Chosen
     """It does not follow the one before within a round."""
-    returns: NDArray[np.bool_]
+    returns: Chosen
     """Its time is not that of the one before."""
+
+    def cells_in(self, rounds: list[OpenRound], layer: int) -> Cells:
+        found: Cells = np.array([each.cells[:, layer] for each in rounds])[self.rows, self.sensors]
+        return found
+
+    def by_round(self, rounds: list[OpenRound], chosen: Chosen) -> Iterator[tuple[int, Chosen]]:
+        """Each place that has any of those, with its own."""
+        for row in np.unique(self.rows[chosen]).tolist():
+            yield rounds[row].place, chosen & (self.rows == row)
 
 
 class RoundRecords:
@@ -132,9 +147,8 @@ class RoundRecords:
         self.put(layer, taken, now_s)
 
     def put(self, layer: int, taken: Taken, now_s: float) -> None:
-        state, wanted = self._state, taken.times >= self._spool.since_us
-        times, values = taken.times[wanted], taken.values[wanted]
-        sensors = self.columns[taken.sensors[wanted]]
+        state, taken = self._state, taken.only(taken.times >= self._spool.since_us)
+        times, sensors = taken.times, self.columns[taken.sensors]
         if not len(times):
             return
         if state.phase_us is None:
@@ -143,9 +157,9 @@ class RoundRecords:
         if layer == Layer.READINGS:
             np.maximum.at(self.latest_us, sensors, times)
         places, new = self.timeline.rounds(times), np.zeros(len(times), _CELL)
-        new["offset_s"], new["value"] = self.timeline.offsets(times) / SECOND_US, values
-        new["label"] = taken.labels[wanted]
-        self._keep_blanked(Taken._make(each[wanted] for each in taken), places)
+        new["offset_s"] = self.timeline.offsets(times) / SECOND_US
+        new["value"], new["label"] = taken.values, taken.labels
+        self._keep_blanked(taken, places)
         own, rows = np.unique(places, return_inverse=True)
         self.stirred.update(own.tolist())
         size, gaps_us = STEP_CELLS // self.width + 1, rivals.gaps_us(times, sensors, self._last_us[layer])
@@ -155,31 +169,23 @@ class RoundRecords:
         for first in range(0, len(own), size):
             part = (rows >= first) & (rows < first + size)
             rounds = [self.load(place) for place in own[first : first + size].tolist()]
-            came = _Arrivals._make(
-                each[part] for each in (rows - first, sensors, new, behind, apart, returns)
-            )
-            self._set_aside(rounds, layer, came, now_s)
-            before = np.array([each.cells[:, layer] for each in rounds])[came.rows, came.sensors]
+            came = _Arrivals._make(x[part] for x in (rows - first, sensors, new, behind, apart, returns))
+            before = came.cells_in(rounds, layer)
+            is_contested = np.bincount(came.rows * self.width + came.sensors).max() > 1
+            if is_contested := is_contested or not np.isnan(before["offset_s"]).all():
+                self._set_aside(rounds, layer, came, now_s)
             self._merge(rounds, layer, came, now_s)
-            if layer == Layer.READINGS:
+            if is_contested and layer == Layer.READINGS:
                 self._keep_extremes(rounds, came, before, now_s)
 
-    def _keep_extremes(
-        self, rounds: list[OpenRound], came: _Arrivals, before: NDArray[np.void], now_s: float
-    ) -> None:
+    def _keep_extremes(self, rounds: list[OpenRound], came: _Arrivals, before: Cells, now_s: float) -> None:
         """`before` has the record that each arrival's cell had, which may have lost its round to it."""
-        taken = np.array([each.cells[:, Layer.READINGS] for each in rounds])[came.rows, came.sensors]
+        taken = came.cells_in(rounds, Layer.READINGS)
         for records in before, came.new:
             left = (np.abs(records["value"] - taken["value"]) > 0) & (records["label"] == taken["label"])
-            for row in np.unique(came.rows[left]).tolist():
-                own = left & (came.rows == row)
+            for place, own in came.by_round(rounds, left):
                 extremes.widen(
-                    self._spool.db,
-                    rounds[row].place,
-                    self.width,
-                    came.sensors[own],
-                    records["value"][own],
-                    now_s,
+                    self._spool.db, place, self.width, came.sensors[own], records["value"][own], now_s
                 )
 
     def _keep_blanked(self, taken: Taken, places: NDArray[np.int64]) -> None:
@@ -212,11 +218,9 @@ class RoundRecords:
         _, firsts, groups = np.unique(cells[order], return_index=True, return_inverse=True)
         winners = order[firsts][groups]
         loses = records["offset_s"][order] != records["offset_s"][winners]
-        losers, winners = order[loses], winners[loses]
-        own, starts = np.unique(cells[losers] // count, return_index=True)
-        for row, lost, won in zip(
-            own, np.split(losers, starts)[1:], np.split(winners, starts)[1:], strict=True
-        ):
+        pairs = np.array([order[loses], winners[loses]])
+        own, starts = np.unique(cells[pairs[0]] // count, return_index=True)
+        for row, (lost, won) in zip(own, np.split(pairs, starts, axis=1)[1:], strict=True):
             place, whose, offsets = rounds[row].place, cells[lost] % count, records["offset_s"][lost]
             spares = rivals.Spares(db, place, layer)
             is_rival = (behind[lost] != behind[won]) | apart[np.maximum(lost, won)]
@@ -238,12 +242,10 @@ class RoundRecords:
         behind[rows[best], sensors[best]] = came.behind[best] & (layer == Layer.READINGS)
         kept = table[rows, sensors]
         gaps = np.abs(kept["value"] - new["value"]) * (kept["offset_s"] == new["offset_s"])
-        for row in np.unique(rows[(rival := (gaps > 0) & returns)]).tolist():
-            own = rival & (rows == row)
-            rivals.keep(self._spool.db, layer, rounds[row].place, sensors[own], new[own], now_s)
-        for row in np.unique(rows[(spare := (gaps > 0) & ~returns)]).tolist():
-            own = spare & (rows == row)
-            rivals.Spares(self._spool.db, rounds[row].place, layer).add(sensors[own], new[own], now_s)
+        for place, own in came.by_round(rounds, (gaps > 0) & returns):
+            rivals.keep(self._spool.db, layer, place, sensors[own], new[own], now_s)
+        for place, own in came.by_round(rounds, (gaps > 0) & ~returns):
+            rivals.Spares(self._spool.db, place, layer).add(sensors[own], new[own], now_s)
         for index in np.flatnonzero(gaps >= self._resolutions[sensors])[:1]:
             when = as_datetime(self.time_us(rounds[rows[index]].place))
             name = self.names[sensors[index]]
@@ -257,55 +259,38 @@ class RoundRecords:
             if layer == Layer.READINGS and this.place >= self._state.newest:
                 self._state.newest, self.news_s = this.place, now_s
                 self._state.newest_us = self.time_us(this.place) - self.round_us
-            stored = (
-                this.place,
-                this.opened_s,
-                now_s,
-                *map(packed, (this.covered, this.doubted, this.unheard)),
-                zlib.compress(labels.tobytes(), 1) if (labels := this.cells["label"][:, 0]).any() else b"",
-                this.cells[["offset_s", "value"]].astype(_STORED).tobytes(),
-            )
-            self._spool.db.execute(f"REPLACE INTO rounds ({FIELDS}) VALUES (?, ?, ?, ?, ?, ?, ?, ?)", stored)
+            self._store(this)
+
+    def _store(self, this: OpenRound) -> None:
+        bits = map(packed, (this.covered, this.doubted, this.unheard))
+        labels = zlib.compress(codes.tobytes(), 1) if (codes := this.cells["label"][:, 0]).any() else b""
+        body = this.cells[["offset_s", "value"]].astype(_STORED).tobytes()
+        row = this.place, this.opened_s, this.touched_s, *bits, labels, body
+        self._spool.db.execute(f"REPLACE INTO rounds ({FIELDS}) VALUES (?, ?, ?, ?, ?, ?, ?, ?)", row)
 
     def load(self, place: int) -> OpenRound:
         found = self._spool.db.execute(f"SELECT {FIELDS} FROM rounds WHERE place = ?", (place,)).fetchone()
-        this = self.opened(*found or (place, None, 0.0, b"", b"", b"", b"", None))
+        this = self.opened(*found or (place, None, 0.0, b"", b"", b"", b"", b""))
         this.unheard |= not found
         return this
 
-    def opened(
-        self,
-        place: int,
-        opened_s: float | None,
-        touched_s: float,
-        covered: bytes,
-        doubted: bytes,
-        unheard: bytes,
-        labels: bytes,
-        body: bytes | None,
-    ) -> OpenRound:
-        """A revision may have added columns since it was stored."""
+    def opened(self, place: int, opened_s: float | None, touched_s: float, *blobs: bytes) -> OpenRound:
+        """From its `FIELDS`. A revision may have added columns since it was stored."""
+        covered, doubted, unheard = map(self.unpacked, blobs[:3])
+        labels, body = blobs[3:]
         cells = np.full((self.width, len(Layer)), _NO_RECORD)
         stored = np.frombuffer(body or b"", _STORED).reshape(-1, len(Layer))[: self.width]
         codes = np.frombuffer(labels and zlib.decompress(labels), "<u2")
         cells[["offset_s", "value"]][: len(stored)], cells["label"][: len(codes), 0] = stored, codes
-        return OpenRound(
-            place,
-            opened_s,
-            touched_s,
-            self.unpacked(covered),
-            self.unpacked(doubted),
-            self.unpacked(unheard),
-            cells,
-        )
+        return OpenRound(place, opened_s, touched_s, covered, doubted, unheard, cells)
 
-    def reopen(self, place: int, columns: NDArray[np.bool_]) -> None:
+    def reopen(self, place: int, columns: Chosen) -> None:
         """For these sensors' readings, which no verdict has taken."""
         if own := [(place, column) for column in np.flatnonzero(columns).tolist()]:
             self._spool.db.execute("UPDATE rounds SET opened_s = touched_s WHERE place = ?", (place,))
             self._spool.db.executemany("UPDATE rivals SET came_s = 0 WHERE place = ? AND sensor = ?", own)
 
-    def unpacked(self, bits: bytes) -> NDArray[np.bool_]:
+    def unpacked(self, bits: bytes) -> Chosen:
         covered = np.frombuffer(zlib.decompress(bits) if bits else b"\0", np.uint8)
         return np.unpackbits(covered, count=self.width) > 0
 
@@ -325,17 +310,17 @@ class RoundRecords:
             self._spool.db.execute(f"{each} place < ?", ((self._state.head or 0) - kept,))
 
 
-def _fixed(this: OpenRound, layer: int) -> NDArray[np.bool_]:
+def _fixed(this: OpenRound, layer: int) -> Chosen:
     """A record that a verdict has covered never changes. One that the spool has forgotten may come again."""
     return np.asarray(this.covered & ~np.isnan(this.cells["value"][:, layer]))
 
 
-def _remoteness(cells: NDArray[np.void]) -> NDArray[np.float64]:
+def _remoteness(cells: Cells) -> NDArray[np.float64]:
     """The least is a round's choice: any value before an empty cell, then the nearer, then the earlier."""
     offsets_s = cells["offset_s"].astype(np.float64)
     remoteness = np.where(np.isnan(cells["value"]), 1e9, np.abs(offsets_s) + 1e-9 * (offsets_s > 0))
     return np.where(np.isnan(offsets_s), np.inf, remoteness)
 
 
-def packed(covered: NDArray[np.bool_]) -> bytes:
+def packed(covered: Chosen) -> bytes:
     return zlib.compress(np.packbits(covered).tobytes().rstrip(b"\0"), 1, 9) if covered.any() else b""

@@ -16,17 +16,7 @@ from typing import IO, Final
 
 from msgspec import Struct, field, msgpack, structs
 
-from oddspan.feed.globs import (
-    Files,
-    Listed,
-    Rank,
-    Watch,
-    glob_of,
-    kind_of,
-    similar,
-    unnumbered,
-    unrotated,
-)
+from oddspan.feed.globs import Listed, Rank, Watch, glob_of, series_of, similar, unnumbered, unrotated
 from oddspan.feed.listing import FileListing, Key, how_to_read
 from oddspan.feed.notices import Notices
 from oddspan.feed.sources import Wiring
@@ -72,8 +62,6 @@ class Cursor(Struct):
     """Of its longest line."""
     source: bytes = b""
     """The one that its stream began in."""
-    has_moved: bool = False
-    """Its content has turned up under this name, which no glob need fit."""
     is_gone: bool = False
 
     def mark_in(self, file: IO[bytes]) -> bytes:
@@ -88,7 +76,7 @@ class FileSources:
         stored = spool.db.execute("SELECT source, name, body FROM cursors")
         self._cursors: dict[Key, Cursor] = {}
         self._kin = defaultdict[Key, set[Key]](set)
-        """By layer and name: the files that have it, or had it before a rotation, or link to its like."""
+        """By layer, and by name or series: the files that have it, or had it before a rotation."""
         for source, name, body in stored:
             self._note((source[0], os.fsdecode(name)), msgpack.decode(body, type=Cursor))
         self._unended: dict[Key, tuple[tuple[int, ...], float]] = {}
@@ -134,8 +122,7 @@ class FileSources:
 
     def _changed(self) -> dict[Key, Listed]:
         """The oldest first."""
-        found = self._list()
-        changed = {key: each for key, each in found.items() if not self._is_done(key, each.stat)}
+        found, changed = self._list()
         strays = [key for key in changed if not self._fits(key[1], self._cursors.get(key))]
         gone = [key for key, each in self._cursors.items() if key not in found and not each.is_gone]
         lost = {key: self._cursors[key] for key in (*strays, *gone) if key in self._cursors}
@@ -144,16 +131,13 @@ class FileSources:
                 lost[key] = own
         self._rotating = {*lost}
         self._move_cursors(strays, found, lost)
-        had = {
-            (x.stream, x.row) for key, x in self._cursors.items() if lost and key in found and key not in lost
-        }
-        left = sorted(
-            (x for x in lost if (lost[x].stream, lost[x].row) not in had), key=lambda x: lost[x].modified_ns
-        )
+        kept = (x for key, x in self._cursors.items() if key in found and key not in lost)
+        had = {(x.stream, x.row) for x in kept} if lost else set()
+        left = [key for key, x in lost.items() if (x.stream, x.row) not in had]
+        left.sort(key=lambda key: lost[key].modified_ns)
         self.was_rotated |= not (self._is_watched or found.keys().isdisjoint(lost))
         if [key for key in left[-KEPT_CURSORS:] if self._seek(key, lost[key], found)]:
-            found = self._list()
-            changed = {key: each for key, each in found.items() if not self._is_done(key, each.stat)}
+            found, changed = self._list()
         for key in (x for x in strays if x not in self._cursors and x[1] == found[x].watch.path):
             self._mind_unseen(key[1], found)
         self._mind_gone(gone, found)
@@ -166,18 +150,11 @@ class FileSources:
 
         return {key: found[key] for key in sorted(changed, key=age)}
 
-    def _list(self) -> dict[Key, Listed]:
-        def followed(watch: Watch) -> Files:
-            own, source = Files(), os.fsencode(watch.source)
-            for (_, path), cursor in self._cursors.items():
-                if cursor.source == source and cursor.has_moved and not cursor.is_gone:
-                    with suppress(OSError):
-                        own[path] = os.stat(path)
-            return own
-
-        return self._listing.files(
-            followed, lambda key: self._cursors[key].modified_ns if key in self._cursors else None
-        )
+    def _list(self) -> tuple[dict[Key, Listed], dict[Key, Listed]]:
+        """All files, and those that may have more to give."""
+        cursors = self._cursors
+        found = self._listing.files(lambda key: cursors[key].modified_ns if key in cursors else None)
+        return found, {key: each for key, each in found.items() if not self._is_done(key, each.stat)}
 
     def _is_done(self, key: Key, stat: os.stat_result) -> bool:
         return key in self._cursors and self._cursors[key].done == version_of(stat)
@@ -197,14 +174,10 @@ class FileSources:
             copies = self._kin[layer, unrotated(path)] if unrotated(path) != os.path.basename(path) else ()
             others = [*map(self._cursors.__getitem__, copies), *(x for own, x in left if own[0] == layer)]
             others = heapq.nlargest(KEPT_CURSORS, others, lambda each: each.modified_ns)
-            own = [
-                *filter(None, [by_inode.get((layer, stat.st_ino))]),
-                *(x for x in others if x.dated),
-            ]
-            if fitting := next(
-                (x for x in sorted(own, key=lambda x: -x.offset) if self._fits(path, x)), None
-            ):
-                self._keep(key, structs.replace(fitting, done=(), is_gone=False, has_moved=False))
+            own = [*filter(None, [by_inode.get((layer, stat.st_ino))]), *(x for x in others if x.dated)]
+            own.sort(key=lambda each: -each.offset)
+            if fitting := next((each for each in own if self._fits(path, each)), None):
+                self._keep(key, structs.replace(fitting, done=(), is_gone=False))
 
     @property
     def _is_watched(self) -> bool:
@@ -228,8 +201,8 @@ class FileSources:
             pattern = glob_of(proved[0], path)
             if proved[0] == target and watch.rank == Rank.FOLDER:
                 pattern = os.path.join(os.path.dirname(pattern), "*")
-            watch.pin(pattern, lost.modified_ns - 1)
-            self._keep((layer, proved[0]), structs.replace(lost, done=(), has_moved=True))
+            watch.pin(pattern, min(lost.modified_ns, near[proved[0]].st_mtime_ns) - 1)
+            self._keep((layer, proved[0]), structs.replace(lost, done=()))
             return True
         newer = [x for x in near if near[x].st_mtime_ns >= lost.modified_ns and os.path.basename(x) != name]
         newer = [x for x in newer if x.startswith(os.path.dirname(path) + os.sep)]
@@ -260,19 +233,19 @@ class FileSources:
             self._notices.report(f"{printable(path)} went away before all of it had been read")
         for key in (each for each in gone if each not in found):
             self._keep(key, structs.replace(self._cursors[key], is_gone=True))
-        old = sorted(
-            (x for x in self._cursors if gone and x not in found), key=lambda x: self._cursors[x].modified_ns
-        )
-        needed = {
-            *(unrotated(path) for _, path in found if old),
-            *(os.path.basename(x.path) for x in self._listing.watches),
-        }
+        old = [key for key in self._cursors if key not in found] if gone else []
+        old.sort(key=lambda key: self._cursors[key].modified_ns)
+        needed = {unrotated(path) for _, path in found if old}
+        needed |= {os.path.basename(watch.path) for watch in self._listing.watches}
         for key in (each for each in old[:-KEPT_CURSORS] if os.path.basename(each[1]) not in needed):
             self._keep(key, None)
 
-    def _predecessor(self, key: Key, watch: Watch, is_headless: bool) -> Cursor | None:
-        """A logger may write no header after a rotation, so a new file goes on in the stream of its name."""
-        (layer, path), own = key, self._cursors.get(key)
+    def _predecessor(self, key: Key, listed: Listed, is_headless: bool) -> Cursor | None:
+        """A logger may write no header after a rotation, so a new file goes on in the stream of the last.
+
+        That is the one which had its name, or else the latest of the series through which a link moves.
+        """
+        (layer, path), (stat, watch), own = key, listed, self._cursors.get(key)
         home, name = os.path.split(path)
         names, source = {unrotated(path), unnumbered(path)} - {name}, os.fsencode(watch.source)
         origins = [x for each in names for x in self._kin[layer, each] if os.path.basename(x[1]) == each]
@@ -283,23 +256,25 @@ class FileSources:
                 return theirs
             # Its head must not become that of the file which is still being written.
             return own if own and own.stream != theirs.stream else None
-        if own or not (is_headless or unrotated(path) == name):
+        if own:
             return own
-        links = self._kin[layer, os.path.join(os.path.realpath(home), kind_of(path))]
-        others = self._kin[
-            layer, os.path.basename(watch.path) if watch.rank == Rank.FILE else unrotated(path)
-        ]
-        kin = [self._cursors[x] for x in links | others if x in links or self._cursors[x].source == source]
-        return max(kin, key=lambda each: each.modified_ns, default=None)
+        series, kin = series_of(os.path.realpath(path)), list[Cursor]()
+        if series in self._listing.linked():
+            kin += (self._cursors[x] for x in self._kin[layer, series])
+        if is_headless or unrotated(path) == name:
+            named = self._kin[layer, unrotated(watch.path if watch.rank == Rank.FILE else path)]
+            kin += (
+                self._cursors[x] for x in named if x[1] in watch.found or self._cursors[x].source == source
+            )
+        last = max(kin, key=lambda each: each.modified_ns, default=None)
+        return last if last and (is_headless or last.modified_ns <= stat.st_mtime_ns) else None
 
-    def _successor(self, earlier: Cursor | None, source: bytes) -> Cursor:
+    def _successor(self, earlier: Cursor | None, watch: Watch) -> Cursor:
         if earlier is None:
-            return Cursor(source=source)
+            return Cursor(source=os.fsencode(watch.source))
         sql = "SELECT max(row) FROM {} WHERE stream = ?"
-        tables = "cursors", "pieces", "openings"
-        last = max(
-            self._spool.db.execute(sql.format(x), (earlier.stream,)).fetchone()[0] or 0 for x in tables
-        )
+        db, tables = self._spool.db, ("cursors", "pieces", "openings")
+        last = max(db.execute(sql.format(x), (earlier.stream,)).fetchone()[0] or 0 for x in tables)
         return Cursor(earlier.stream, row=last - last % FILE_ROWS + FILE_ROWS + 1, source=earlier.source)
 
     # Reading
@@ -314,9 +289,7 @@ class FileSources:
                     return 0  # It was rotated just now, and the next look finds where to.
                 top = Text(file, first := first_byte(file) or 0).between(first, first + 2000)
                 is_headless = bool(A_STAMP.search(first_of_a_table(lines_of(top))))
-                before = self._successor(
-                    self._predecessor(key, watch, is_headless), os.fsencode(watch.source)
-                )
+                before = self._successor(self._predecessor(key, listed, is_headless), watch)
                 before.first = before.offset = first
                 before.mark, before.dated = before.mark_in(file), False
             cursor = structs.replace(before, inode=stat.st_ino, modified_ns=stat.st_mtime_ns)
@@ -331,9 +304,8 @@ class FileSources:
                 parted = text.between(start - text.size("\r"), start) == "\r"
                 own = lines.removeprefix("\n") if parted else lines
                 pieces.append((cursor.row, own + "\n" * (lines[-1] not in "\r\n")))
-                cursor.dated = (
-                    bool(A_STAMP.search(lines_of(lines.rstrip() + " ")[-1])) if own.strip() else cursor.dated
-                )
+                if own.strip():
+                    cursor.dated = bool(A_STAMP.search(lines_of(lines.rstrip() + " ")[-1]))
                 cursor.offset += text.size(lines)
                 cursor.row += len(taken := lines_of(pieces[-1][1]))
                 longest = text.size(max(taken, key=len, default=""))
@@ -353,10 +325,8 @@ class FileSources:
     def _end(self, key: Key, listed: Listed, size: int, text: Text, cursor: Cursor) -> list[tuple[int, str]]:
         """The unended line of a file that rests. That of a growing file just waits for its end."""
         (stat, watch), (version, since_s) = listed, self._unended.pop(key, ((), 0.0))
-        is_growing = key[1] == watch.path or (
-            watch.declared and key[1] in watch.globs and not watch.declared.whole_files
-        )
-        if is_growing or cursor.offset >= size:
+        is_named = watch.declared and key[1] in watch.globs and not watch.declared.whole_files
+        if key[1] == watch.path or is_named or cursor.offset >= size:
             cursor.done = version_of(stat)
             return []
         since_s = since_s if version == version_of(stat) else time.monotonic()
@@ -386,9 +356,8 @@ class FileSources:
 
 
 def _names_of(key: Key, cursor: Cursor) -> set[Key]:
-    (layer, path), target = key, os.fsdecode(cursor.target)
-    links = [os.path.join(os.path.dirname(target), kind_of(target))] * (kind_of(target) != kind_of(path))
-    return {(layer, each) for each in (os.path.basename(path), unrotated(path), *links)}
+    (layer, path), series = key, series_of(os.fsdecode(cursor.target))
+    return {(layer, each) for each in (os.path.basename(path), unrotated(path), series)}
 
 
 def _upgrade_cursors(spool: FeedSpool) -> None:
@@ -400,6 +369,6 @@ def _upgrade_cursors(spool: FeedSpool) -> None:
     for source, name, stream, row, body in old:
         home = os.path.dirname(source[1:]) if source in files else source[1:]
         path, cursor = os.path.abspath(os.path.join(home, name)), msgpack.decode(body, type=Cursor)
-        cursor.source, cursor.has_moved = source[1:], os.path.isabs(name) or source in files
+        cursor.source = source[1:]
         stored = source[:1], path, stream, row, msgpack.encode(cursor)
         spool.db.execute("REPLACE INTO cursors VALUES (?, ?, ?, ?, ?)", stored)

@@ -5,6 +5,7 @@ only a rotation gives it. If such a file's content turns up elsewhere, the glob 
 """
 
 import glob
+import math
 import os
 import re
 from collections.abc import Iterator
@@ -56,6 +57,12 @@ def kind_of(path: str) -> str:
     return re.sub(r"\d+", "0", unnumbered(path))
 
 
+def series_of(path: str) -> str:
+    """Equal for the files of one folder whose names differ only by a rotation, or else only in numbers."""
+    (home, name), plain = os.path.split(path), unnumbered(path)
+    return os.path.join(home, kind_of(path) if plain == name or plain[:1].isdigit() else plain)
+
+
 def matching(*patterns: str) -> Files:
     found = {}
     for path in (each for pattern in patterns for each in glob.iglob(pattern, recursive=True)):
@@ -80,12 +87,7 @@ def glob_of(copy: str, original: str) -> str:
 def similar(path: str, target: str = "", inode: int = 0) -> Files:
     """The files near this one that a rotation may have made of it, or of its link's `target`."""
     stem, home = glob.escape(Path(path).stem), glob.escape(os.path.dirname(path))
-    folders = (
-        home,
-        f"{home}/*",
-        f"{home}/[0-9]*/[0-9]*/[0-9]*",
-        f"{glob.escape(str(Path(path).parent.parent))}/*",
-    )
+    folders = home, f"{home}/*", f"{home}/[0-9]*/[0-9]*/[0-9]*", f"{os.path.dirname(home)}/*"
     whole = re.compile(rf"(?<![^\W\d_]){re.escape(Path(path).stem)}(?![^\W\d_])")
     found = matching(*(f"{folder}/*{stem}*" for folder in folders))
     found = {each: stat for each, stat in found.items() if whole.search(os.path.basename(each))}
@@ -122,13 +124,15 @@ class Watch:
     ) -> None:
         self.source, self.layer, self.globs, self.declared = source, layer, globs, declared
         self._spool, self._key = spool, f"globs of {layer} {os.fsencode(source)!r}"
-        self._pinned = {
-            os.fsdecode(x): ns for x, ns in spool.recall(self._key, list[tuple[bytes, int]]) or ()
-        }
+        pinned = spool.recall(self._key, list[tuple[bytes, int]]) or ()
+        self._pinned = {os.fsdecode(pattern): after_ns for pattern, after_ns in pinned}
         """Each glob counts for the files that have changed after that time."""
         self.path = "" if globs else os.path.abspath(source)
         self.is_needed = True
         self.troubles: list[str] = []
+        self.found: Files = {}
+        self.copies: Files = {}
+        """These two are of the last look. A copy fits a pinned glob."""
 
     def find_rank(self) -> Rank:
         """At each look, as a path may be yet to come."""
@@ -139,37 +143,33 @@ class Watch:
         return self.rank
 
     def pin(self, pattern: str, after_ns: int) -> None:
-        if pattern not in self._pinned:
+        if after_ns < self._pinned.get(pattern, math.inf):
             self._pinned[pattern] = after_ns
             self._spool.remember(self._key, [(os.fsencode(x), ns) for x, ns in self._pinned.items()])
 
     def files(self, read_ns: int | None) -> Files:
         """`read_ns` is when its file had last changed, if that has been read before."""
         self.troubles = []
-        found = (
-            self._tables()
-            if self.rank == Rank.FOLDER
-            else matching(*self.globs)
-            if self.globs
-            else self._file(read_ns)
-        )
+        if self.globs:
+            found = matching(*self.globs)
+            self.troubles += [f"no file fits {', '.join(self.globs)}"] * (not found)
+        else:
+            found = self._tables() if self.rank == Rank.FOLDER else self._file(read_ns)
+        self.copies = {}
         for pattern, after_ns in self._pinned.items():
-            if pattern:
-                found |= {x: stat for x, stat in matching(pattern).items() if stat.st_mtime_ns > after_ns}
-        if self.globs and not found:
-            self.troubles.append(f"no file fits {', '.join(self.globs)}")
-        return {path: stat for path, stat in found.items() if not path.endswith(_SEALED)}
+            self.copies |= {x: stat for x, stat in matching(pattern).items() if stat.st_mtime_ns > after_ns}
+        self.found = {x: stat for x, stat in (found | self.copies).items() if not x.endswith(_SEALED)}
+        return self.found
 
     def _file(self, read_ns: int | None) -> Files:
         """The copies that lie beside it at first are history, which nobody has asked for."""
         folder, name = os.path.split(self.path)
         near = matching(os.path.join(glob.escape(folder), f"*{glob.escape(Path(name).stem)}*"))
-        copies = {
-            x: stat for x, stat in near.items() if unrotated(x) == name or x.startswith(f"{self.path}.")
-        }
+        copies = {x: near[x] for x in near if unrotated(x) == name or x.startswith(f"{self.path}.")}
         copies.pop(self.path, None)
         oldest_ns = max((stat.st_mtime_ns for stat in copies.values()), default=0)
-        self.pin("", oldest_ns if read_ns is None else min(oldest_ns, read_ns - 1))
+        if "" not in self._pinned:
+            self.pin("", oldest_ns if read_ns is None else min(oldest_ns, read_ns - 1))
         found = {path: stat for path, stat in copies.items() if stat.st_mtime_ns > self._pinned[""]}
         try:
             if not S_ISREG((stat := os.stat(self.path)).st_mode):
@@ -185,29 +185,24 @@ class Watch:
         return matching(os.path.join(glob.escape(self.path), "*"))
 
     def takes(self, path: str) -> bool:
-        return self.rank != Rank.FOLDER or unrotated(path).lower().endswith(_TABLES)
+        return self.rank != Rank.FOLDER or path in self.copies or unrotated(path).lower().endswith(_TABLES)
 
     def subfolders(self) -> Iterator[str]:
         """Those of a fed folder that show any content."""
-        for path in (
-            glob.iglob(os.path.join(glob.escape(self.path), "*", "")) if self.rank == Rank.FOLDER else ()
-        ):
+        pattern = os.path.join(glob.escape(self.path), "*", "")
+        for path in glob.iglob(pattern) if self.rank == Rank.FOLDER else ():
             with suppress(OSError), os.scandir(path) as entries:
                 if any(entries):
                     yield os.path.abspath(path)
 
-    def outside(self, found: Files) -> Files:
+    def outside(self) -> Files:
         """The files beside a declared source's that differ from one only in numbers, or by rotation."""
-        kinds = {kind_of(path) for path in found if self.declared}
-        folders = {os.path.join(glob.escape(os.path.dirname(path)), "*") for path in found if self.declared}
-        ignored = (self.declared and self.declared.stated.ignore) or ()
-        return {
-            path: stat
-            for path, stat in matching(*folders).items()
-            if path not in found
-            and kind_of(path) in kinds
-            and not any(fnmatchcase(os.path.basename(path), each) for each in ignored)
-        }
+        if not self.declared:
+            return {}
+        kinds, ignored = {*map(kind_of, self.found)}, self.declared.stated.ignore or ()
+        near = matching(*{os.path.join(glob.escape(os.path.dirname(path)), "*") for path in self.found})
+        alike = (path for path in near.keys() - self.found.keys() if kind_of(path) in kinds)
+        return {x: near[x] for x in alike if not any(fnmatchcase(os.path.basename(x), y) for y in ignored)}
 
 
 def is_named(path: str, word: str) -> bool:

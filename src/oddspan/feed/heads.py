@@ -7,6 +7,7 @@ begins with records lies under the head before. All this is asked anew of held l
 
 import re
 from collections.abc import Iterator, Sequence
+from functools import lru_cache
 from itertools import takewhile
 from typing import Final, NamedTuple
 
@@ -26,6 +27,7 @@ from oddspan.settings.schema import Declaration, how_to_set
 OPENING_LINES: Final = 200
 OPENING_CHARS: Final = 1 << 17
 """An opening ends with either, once it has the lines that `first_row` asks for, and ten more."""
+KEPT_OPENINGS: Final = 64
 LIKE_A_RECORD: Final = re.compile(r"\d:\d\d|\d{8}|^\W*\d|[,;\t|] *-?\d[\d.]*\s*$")
 _A_TITLE: Final = re.compile(r"\W*(TOA5|TOACI1|TOB\d)\b")
 _OF_A_CUT: Final = re.compile(r"[\0\x1a]|(^|[,;\t])\W*\d")
@@ -82,6 +84,7 @@ class Heads:
         self._db, self._pins, self._roster = spool.db, pins, roster
         own = roster.site.settings.readings
         every = own, own.of_temperatures, *(each.stated for each in roster.site.settings.sources)
+        self._stored = lru_cache(KEPT_OPENINGS)(self._parsed)
         self._least_lines = 10 + max(each.first_row or each.header_row or 0 for each in every)
 
     def tidy(self) -> None:
@@ -92,18 +95,16 @@ class Heads:
         if piece.stream == MESSAGE:
             earlier = before.head if before else ""
             return self._span(piece, row, lines[:OPENING_LINES], earlier, None)[0]
-        earlier = "".join(self._at(piece, row - 1, [])[1])
+        _, earlier = self._at(piece, row - 1, [])
         self._db.execute("INSERT OR IGNORE INTO openings VALUES (?, ?, '', ?)", (piece.stream, row, earlier))
         return self.at(piece, row, lines)
 
     def at(self, piece: Piece, row: int, lines: list[str]) -> Opening:
         return self._at(piece, row, lines)[0]
 
-    def _at(self, piece: Piece, row: int, lines: list[str]) -> tuple[Opening, list[str]]:
+    def _at(self, piece: Piece, row: int, lines: list[str]) -> tuple[Opening, str]:
         """With the opening that has its head. The last opening takes any lines that it has room for."""
-        sql = (
-            "SELECT row, text, earlier FROM openings WHERE stream = ? AND row <= ? ORDER BY row DESC LIMIT 1"
-        )
+        sql = "SELECT row, text, earlier FROM openings WHERE stream = ? AND row <= ? ORDER BY row DESC"
         found = self._db.execute(sql, (piece.stream, row)).fetchone()
         start, text, earlier = found or (row - row % FILE_ROWS + 1, "", "")
         opening, size = lines_of(text), len(text)
@@ -114,13 +115,22 @@ class Heads:
             opening.append(line)
             size += len(line)
         if size > len(text):
-            stored = piece.stream, start, "".join(opening), earlier
-            self._db.execute("REPLACE INTO openings VALUES (?, ?, ?, ?)", stored)
+            text = "".join(opening)
+            self._db.execute(
+                "REPLACE INTO openings VALUES (?, ?, ?, ?)", (piece.stream, start, text, earlier)
+            )
         sql = "SELECT min(row) FROM openings WHERE stream = ? AND row > ?"
         (stop,) = self._db.execute(sql, (piece.stream, row)).fetchone()
-        before = self._head(piece, lines_of(earlier), True) if earlier else ""
-        span, own = self._span(piece, start, opening[: stop and stop - start], before, stop)
-        return span, lines_of(earlier) if own is None else own
+        file = Piece(piece.layer, piece.origin, piece.stream, start, b"", piece.source)
+        return self._stored(file, text, earlier, stop, self._pins.proposer(piece))
+
+    def _parsed(
+        self, file: Piece, text: str, earlier: str, stop: int | None, _: object
+    ) -> tuple[Opening, str]:
+        """It is kept for as long as the proposer stays the same."""
+        before = self._head(file, lines_of(earlier), True) if earlier else ""
+        span, own = self._span(file, file.row, lines_of(text)[: stop and stop - file.row], before, stop)
+        return span, earlier if own is None else "".join(own)
 
     def _span(
         self, piece: Piece, start: int, opening: list[str], before: Head | str, stop: int | None
@@ -133,9 +143,8 @@ class Heads:
         head = self._head(piece, opening, start % FILE_ROWS == 1)
         # Until there is a record, all lines may belong to a head that is half written.
         above = takewhile(lambda line: not LIKE_A_RECORD.search(line), opening * (piece.stream != MESSAGE))
-        return Opening(
-            head, start, start + len([*above] if isinstance(head, str) else head.lines), stop
-        ), opening
+        size = len([*above] if isinstance(head, str) else head.lines)
+        return Opening(head, start, start + size, stop), opening
 
     def _has_head(self, before: Head | str, opening: list[str]) -> bool:
         """It has none if a record of the table before comes first, or is wider than its header."""
@@ -189,10 +198,8 @@ class Heads:
     def _declared_head(self, declared: Declaration, opening: list[str], is_top: bool) -> Head:
         """Its header is in `header_row`, or else is the first line with the time's heading."""
         stated, source = declared.stated, ProposedForm(declared, is_alone=True)
-        names = {
-            str(x).casefold()
-            for x in stated.time_column or ["TIMESTAMP" if declared.format == "toa5" else "time"]
-        }
+        usual = "TIMESTAMP" if declared.format == "toa5" else "time"
+        names = {str(each).casefold() for each in stated.time_column or [usual]}
         rows = ({x.strip().casefold() for x in split_row([line], declared.separator)[0]} for line in opening)
         top = next((n for n, cells in enumerate(rows) if names <= cells), None)
         if stated.header_row and (is_top or top is None):
@@ -218,14 +225,10 @@ class Heads:
 
         under = [*takewhile(describes, opening[top + 1 :])] if top >= 0 else []
         size = max(top + 1 + len(under), (stated.first_row or 0) - 1 if is_top else 0)
-        logger = (
-            logger_of([*split(next(filter(str.strip, opening[:top]), ""))])
-            if declared.format == "toa5"
-            else ()
-        )
-        header = Header(
-            split(opening[top]) if top >= 0 else declared.header, tuple(map(split, under)), logger
-        )
+        title = next(filter(str.strip, opening[:top]), "")
+        logger = logger_of([*split(title)]) if declared.format == "toa5" else ()
+        cells = split(opening[top]) if top >= 0 else declared.header
+        header = Header(cells, tuple(map(split, under)), logger)
         layout = self._pins.layout(declared, header, source.doubts)
         head = Head(layout, opening[:size], opening[top].strip() if top >= 0 else "", {}, opening[size:])
         head.hidden.update(_hidden(head, top, source.is_alone))

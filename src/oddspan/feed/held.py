@@ -44,10 +44,10 @@ class Held:
         for cause, lines in self._db.execute("SELECT cause, lines FROM pieces WHERE lines ORDER BY id"):
             self.count(cause, lines)
 
-    def add(self, piece: Piece, cause: str, lines: int, came_us: int | None) -> None:
+    def add(self, piece: Piece, cause: str, lines: int, came_us: int | None, stage: Stage) -> None:
         self._spool.add(piece)
         sql = "UPDATE pieces SET held = ?, cause = ?, lines = ?, read_us = ?, boot = ?, uptime_us = ?"
-        row = Stage.HELD, cause, lines, came_us, piece.boot, piece.uptime_us
+        row = stage, cause, lines, came_us, piece.boot, piece.uptime_us
         self._db.execute(f"{sql} WHERE id = last_insert_rowid()", row)
         self.count(cause, lines)
         if gist_of(cause) not in self._logged:
@@ -68,6 +68,10 @@ class Held:
             self._db.execute(
                 "UPDATE ahead SET state = ? WHERE state = ?", (Remembered.STALE, Remembered.HELD)
             )
+
+    @property
+    def are_being_read(self) -> bool:
+        return bool(self._db.execute("SELECT 1 FROM pieces WHERE held = ?", (Stage.AGAIN,)).fetchone())
 
     def begins_anew(self) -> bool:
         """Whether any that had been tried are to be tried again, since this was last asked."""
@@ -90,7 +94,7 @@ class Held:
 
     def tell(self) -> None:
         """After each reading."""
-        if not self._db.execute("SELECT 1 FROM pieces WHERE held = ?", (Stage.AGAIN,)).fetchone():
+        if not self.are_being_read:
             with self._spool.transaction():
                 self._db.execute("DELETE FROM ahead WHERE state = ?", (Remembered.STALE,))
         counts = self._causes.values()

@@ -3,7 +3,7 @@
 from collections import defaultdict
 from collections.abc import Iterator
 from pathlib import Path
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -20,6 +20,10 @@ from oddspan.readings.temperatures import plausible
 from oddspan.readings.units import unit_of
 
 Ints = NDArray[np.int64]
+_UNCHECKED: Final = -1
+_TERMS: Final = np.dtype([("sensor", "i8"), ("way", "i8"), ("layer", "u1"), ("label", "u2"), ("cause", "i8")])
+"""Of an outlet under a revision. `way` and `cause` are indices: of its layer and lateness, and of why its
+unit is not its channel's."""
 
 
 class SourcedRecords(NamedTuple):
@@ -35,11 +39,11 @@ class RowIntake:
     def __init__(self, intervals: RevisionIntervals, roster: LiveRoster, notices: Notices) -> None:
         self._intervals, self._roster, self._notices = intervals, roster, notices
         self._numbers: dict[Outlet, int] = {}
-        self._outlets: list[Outlet] = []
         self._last: tuple[object, list[int]] = None, []
-        self._fitting: dict[tuple[int, str, int], str] = {}
-        """By sensor, label and revision: why that unit is not its channel's, or else nothing."""
-        self._changes = intervals.units.changes
+        self._ways: dict[tuple[int, float | None], int] = {}
+        self._terms: dict[int, NDArray[np.void]] = {}
+        """By revision and outlet. Any change of the known units ends them."""
+        self._changes, self._causes = intervals.units.changes, {"": 0}
         self._clear()
 
     def _clear(self) -> None:
@@ -48,7 +52,7 @@ class RowIntake:
 
     def add(self, time_us: int, row: Row) -> None:
         if row.outlets is not self._last[0]:
-            self._last = row.outlets, [*map(self._number, row.outlets)]
+            self._last = row.outlets, [self._numbers.setdefault(x, len(self._numbers)) for x in row.outlets]
         for index, cause in row.doubts.items():
             self._doubts[len(self._values) + index] = cause
         self._times.append(time_us)
@@ -56,94 +60,81 @@ class RowIntake:
         self._cells += self._last[1]
         self._values += row.values
 
-    def _number(self, outlet: Outlet) -> int:
-        if (number := self._numbers.setdefault(outlet, len(self._outlets))) == len(self._outlets):
-            self._outlets.append(outlet)
-        return number
-
     def finish(self, ahead: AheadRecords) -> tuple[list[SourcedRecords], list[tuple[int, Fault]]]:
-        """With the faults, each after its line. A cell's *kind* is its outlet under its revision."""
+        """With the faults, each after its line."""
         lines = np.repeat(np.arange(len(self._times)), self._counts)
         times, values = np.array(self._times, np.int64), np.array(self._values, np.float64)
-        revisions = self._intervals.revisions(times)[lines]
-        count = len(self._intervals.sites)
-        keys, kinds = np.unique(np.array(self._cells, np.int64) * count + revisions, return_inverse=True)
-        outlets = [self._outlets[key] for key in (keys // count).tolist()]
-        terms = [
-            (self._roster.bearer(each.bearers, revision), each.label, revision)
-            for each, revision in zip(outlets, (keys % count).tolist(), strict=True)
-        ]
-        sensors = np.array([each[0] for each in terms], np.int64)[kinds]
-        layers = np.array([each.layer for each in outlets], np.int64)[kinds]
+        revisions, cells = self._intervals.revisions(times)[lines], np.array(self._cells, np.int64)
         times, values, doubts = times[lines], np.where(np.isfinite(values), values, np.nan), self._doubts
-        faults, kept = list[tuple[int, Fault]](), sensors >= 0
         self._clear()
-
-        def hold(cell: int, cause: str) -> None:
-            faults.append((int(lines[cell]), Fault(cause, (outlets[kinds[cell]].column,))))
-
+        if self._changes != self._intervals.units.changes:
+            self._terms, self._changes = {}, self._intervals.units.changes
+        outlets, terms = [*self._numbers], self._terms_of(cells, revisions)
+        faults, kept = list[tuple[int, Fault]](), terms["sensor"] >= 0
         for layer in Layer:
-            if (own := layers == layer).any():
-                unfit = ahead.unfit(
-                    layer, self._roster.names, sensors[own], times[own], values[own], lines[own]
-                )
+            if (own := terms["layer"] == layer).any():
+                records = terms["sensor"][own], times[own], values[own], lines[own]
+                unfit = ahead.unfit(layer, self._roster.names, *records)
                 faults += ((line, Fault(cause)) for line, cause in unfit.items())
                 kept &= ~np.isin(lines, [*unfit])
-        present, firsts = np.unique(kinds[kept], return_index=True)
-        self._check_units([terms[n] for n in present[np.argsort(firsts)].tolist() if terms[n][1]])
-        causes = [self._fitting.get(each, "") for each in terms]
-        for cell in np.flatnonzero(kept & np.array([*map(bool, causes)], bool)[kinds]).tolist():
-            hold(cell, causes[kinds[cell]])
-            kept[cell] = False
-        codes = {label: self._intervals.units.code(label) for label in {each.label for each in outlets}}
-        labels = np.array([codes[each.label] for each in outlets], np.uint16)[kinds]
-        taken = self._in_range(
-            Taken(times, sensors, values, labels, values), kept & (layers == Layer.READINGS)
-        )
+        if (unchecked := kept & (terms["cause"] == _UNCHECKED)).any():
+            self._check_units(outlets, cells[unchecked], revisions[unchecked])
+            terms = self._terms_of(cells, revisions)
+        causes, misfits = [*self._causes], np.flatnonzero(kept & (terms["cause"] > 0))
+        held, kept[misfits] = {cell: causes[terms["cause"][cell]] for cell in misfits.tolist()}, False
+        taken = Taken(times, terms["sensor"], values, terms["label"], values)
+        taken = self._in_range(taken, kept & (terms["layer"] == Layer.READINGS))
         for cell, cause in doubts.items():
             # Outside the range, a marker is no reading in any case.
             if kept[cell] and (np.isnan(values[cell]) or not np.isnan(taken.values[cell])):
-                hold(cell, cause)
+                held[cell] = cause
             kept[cell] &= not np.isnan(values[cell])
             taken.values[cell] = taken.blanked[cell] = np.nan
-        return [*self._deliveries(taken, kept, outlets, kinds)], faults
+        faults += ((int(lines[x]), Fault(cause, (outlets[cells[x]].column,))) for x, cause in held.items())
+        return [*self._deliveries(taken, kept, terms["way"])], faults
+
+    def _terms_of(self, cells: Ints, revisions: Ints) -> NDArray[np.void]:
+        found = np.zeros(len(cells), _TERMS)
+        for revision in np.flatnonzero(np.bincount(revisions)).tolist():
+            known = self._terms.get(revision, found[:0])
+            if len(known) < len(self._numbers):
+                new = [self._term(each, revision) for each in [*self._numbers][len(known) :]]
+                known = self._terms[revision] = np.concatenate([known, np.array(new, _TERMS)])
+            found[revisions == revision] = known[cells[revisions == revision]]
+        return found
+
+    def _term(self, outlet: Outlet, revision: int) -> tuple[int, ...]:
+        way = self._ways.setdefault((outlet.layer, outlet.late_s), len(self._ways))
+        code, cause = self._intervals.units.code(outlet.label), _UNCHECKED if unit_of(outlet.label) else 0
+        return self._roster.bearer(outlet.bearers, revision), way, outlet.layer, code, cause
 
     def _in_range(self, taken: Taken, readings: NDArray[np.bool_]) -> Taken:
         values = plausible(taken.values)
-        values[readings] = self._intervals.in_range(Taken._make(each[readings] for each in taken))
-        return taken._replace(
-            values=values, blanked=np.where(readings & np.isnan(values), taken.values, np.nan)
-        )
+        values[readings] = self._intervals.in_range(taken.only(readings))
+        blanked = np.where(readings & np.isnan(values), taken.values, np.nan)
+        return taken._replace(values=values, blanked=blanked)
 
-    def _deliveries(
-        self, taken: Taken, kept: NDArray[np.bool_], outlets: list[Outlet], kinds: Ints
-    ) -> Iterator[SourcedRecords]:
-        ways = [(each.layer, each.late_s) for each in outlets]
-        for way in sorted({*ways}, key=lambda way: (way[0], way[1] or 0)):
-            if (own := kept & np.array([each == way for each in ways])[kinds]).any():
-                yield SourcedRecords(way[0], Taken._make(each[own] for each in taken), way[1])
+    def _deliveries(self, taken: Taken, kept: NDArray[np.bool_], ways: Ints) -> Iterator[SourcedRecords]:
+        for layer, late_s in sorted(self._ways, key=lambda way: (way[0], way[1] or 0)):
+            if (own := kept & (ways == self._ways[layer, late_s])).any():
+                yield SourcedRecords(layer, taken.only(own), late_s)
 
-    def _check_units(self, labelled: list[tuple[int, str, int]]) -> None:
+    def _check_units(self, outlets: list[Outlet], cells: Ints, revisions: Ints) -> None:
         """In the order in which they came, as a channel without a unit of its own takes the first."""
-        units, groups = self._intervals.units, defaultdict[tuple[str, int], list[int]](list)
-        if self._changes != units.changes:
-            self._fitting, self._changes = {}, units.changes
-        for sensor, label, revision in labelled:
-            if unit_of(label) and (sensor, label, revision) not in self._fitting:
-                groups[label, revision].append(sensor)
-        for (label, revision), sensors in groups.items():
-            if cause := self._objection(sensors, label, revision):
-                self._fitting |= {
-                    (x, label, revision): self._objection([x], label, revision) for x in sensors
-                }
-            else:
-                self._fitting |= {(x, label, revision): cause for x in sensors}
+        groups = defaultdict[tuple[str, int], list[int]](list)
+        for number, revision in dict.fromkeys(zip(cells.tolist(), revisions.tolist(), strict=True)):
+            groups[outlets[number].label, revision].append(number)
+        for (label, revision), numbers in groups.items():
+            sensors = self._terms[revision]["sensor"][numbers].tolist()
+            is_unfit = self._objection(sensors, label, revision)
+            causes = [self._objection([each], label, revision) if is_unfit else 0 for each in sensors]
+            self._terms[revision]["cause"][numbers] = causes
 
-    def _objection(self, sensors: list[int], label: str, revision: int) -> str:
+    def _objection(self, sensors: list[int], label: str, revision: int) -> int:
         try:
             named = [(self._roster.names[sensor], label) for sensor in sensors]
             for notice in self._intervals.units.require(Path(), named, revision):
                 self._notices.warn(notice)
         except UserError as error:
-            return str(error).removeprefix(f"{Path()}: ")
-        return ""
+            return self._causes.setdefault(str(error).removeprefix(f"{Path()}: "), len(self._causes))
+        return 0

@@ -272,7 +272,7 @@ class ColumnLayout:
     def moment(self, cells: Sequence[Cell], came_us: int, habits: HabitsOf) -> Moment:
         parts = [str(cells[n]).strip() if n < len(cells) else "" for n in self.clock]
         cell = joined_time(parts, self._stated) if parts[1:] else parts[0]
-        if not cell:
+        if not all(parts[:2]):
             raise UserError("this record has no time")
         moment = self._times.read(cell, came_us, habits, 1 if self.value is not None else len(self._others))
         if self.declared.name and not moment.is_zoned:

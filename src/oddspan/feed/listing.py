@@ -1,12 +1,25 @@
 """Which source each file belongs to, and what the status says of the files that belong to none."""
 
+import glob
 import os
 import time
 from collections.abc import Callable, Iterator
+from functools import cache
 from pathlib import Path
 from typing import Final
 
-from oddspan.feed.globs import Files, Listed, Rank, Watch, glob_of, is_named, kind_of, unnumbered, unrotated
+from oddspan.feed.globs import (
+    Files,
+    Listed,
+    Rank,
+    Watch,
+    glob_of,
+    is_named,
+    kind_of,
+    series_of,
+    unnumbered,
+    unrotated,
+)
 from oddspan.feed.sources import Wiring, is_a_glob, layer_of
 from oddspan.feed.spool import FeedSpool, Layer
 from oddspan.settings.brokers import Broker
@@ -36,35 +49,37 @@ class FileListing:
         self._outside: Files = {}
         self._outside_s = 0.0
 
-    def files(
-        self, followed: Callable[[Watch], Files], read_ns: Callable[[Key], int | None]
-    ) -> dict[Key, Listed]:
-        """`followed` gives the files in which an undeclared source's content has turned up."""
-        found = dict[Key, Listed]()
+    def files(self, read_ns: Callable[[Key], int | None]) -> dict[Key, Listed]:
+        """`read_ns` tells when a file had last changed, if it has been read before."""
+        found, unread_files = dict[Key, Listed](), Files()
         owners = dict[tuple[int, int], list[tuple[int, int]]]()
-        unread_files = Files()
-        looks_outside, self.troubles = time.monotonic() >= self._outside_s, []
-        if looks_outside:
-            self._outside, self._outside_s = {}, time.monotonic() + OUTSIDE_S
+        self.troubles, self.linked = [], cache(self._linked)
         for rank, _, watch in sorted((each.find_rank(), n, each) for n, each in enumerate(self.watches)):
-            known = {} if watch.declared else followed(watch)
-            own, route = watch.files(read_ns((watch.layer, watch.path))) | known, self._router(watch)
-            self._outside |= watch.outside(own) if looks_outside else {}
+            own, route = watch.files(read_ns((watch.layer, watch.path))), self._router(watch)
             self.troubles += watch.troubles
             for path, stat in own.items():
                 rivals = owners.setdefault((stat.st_dev, stat.st_ino), [])
-                if (layer := route(path)) is None or not (path in known or watch.takes(path)):
+                if (layer := route(path)) is None or not watch.takes(path):
                     unread_files[path] = stat
                 elif all(theirs == rank != Rank.DECLARED and other != layer for theirs, other in rivals):
                     rivals.append((rank, layer))
                     found[layer, path] = Listed(stat, watch)
-        taken = {(each.stat.st_dev, each.stat.st_ino) for each in found.values()}
-        unread, outside = (
-            [path for path, stat in each.items() if (stat.st_dev, stat.st_ino) not in taken]
-            for each in (unread_files, self._outside)
-        )
-        self.troubles += self._unread(unread, outside, found)
+        if time.monotonic() >= self._outside_s:
+            self._outside = {path: stat for watch in self.watches for path, stat in watch.outside().items()}
+            self._outside_s = time.monotonic() + OUTSIDE_S
+
+        def unowned(files: Files) -> list[str]:
+            return sorted(path for path, stat in files.items() if not owners.get((stat.st_dev, stat.st_ino)))
+
+        self.troubles += self._unread(unowned(unread_files), unowned(self._outside), found)
         return found
+
+    def _linked(self) -> set[str]:
+        """The series into which any source's links lead, though their next files may be yet to come."""
+        paths = (path for watch in self.watches for path in (watch.path, *watch.found))
+        named = (path for x in self.watches for each in x.globs for path in glob.iglob(each, recursive=True))
+        links = filter(os.path.islink, {*paths, *named})
+        return {series_of(os.path.realpath(link)) for link in links}
 
     def _router(self, watch: Watch) -> Callable[[str], int | None]:
         """In a fed folder, a file's name says which layer it gives. None if that is in doubt."""
@@ -74,11 +89,8 @@ class FileListing:
         unlike = [x for x in self.watches if x.layer != watch.layer and x.path]
         near = [each for x in unlike for each in (x.path, os.path.realpath(x.path))]
         doubted = {unrotated(x) for x in near if os.path.realpath(os.path.dirname(x)) == home}
-        targets = {
-            kind_of(x)
-            for x in map(os.path.realpath, filter(os.path.islink, near))
-            if os.path.dirname(x) == home
-        }
+        links = map(os.path.realpath, filter(os.path.islink, near))
+        targets = {kind_of(x) for x in links if os.path.dirname(x) == home}
         is_shared = watch.layer == Layer.TEMPERATURES and (home in near or bool(doubted))
 
         def route(path: str) -> int | None:

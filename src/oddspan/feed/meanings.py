@@ -50,12 +50,10 @@ class NumberReader:
 
     def read(self, cells: Sequence[Cell], habits: HabitsOf) -> tuple[list[float], dict[int, str]]:
         """With the cause, by index, of each that cannot be read."""
-        with suppress(ValueError):
+        try:
             return self._as_python_reads(cells, habits), {}
-        found = [
-            _meanings(each, self._missing) if isinstance(each, str) else {".": each, ",": each}
-            for each in cells
-        ]
+        except ValueError:
+            found = [_meanings(x, self._missing) if isinstance(x, str) else {".": x, ",": x} for x in cells]
         for meanings in () if self._stated else found:
             if len(meanings) == 1:
                 habits().see("decimal_mark", *meanings)
@@ -95,9 +93,8 @@ class NumberReader:
         if len(meanings) == 1 or not abs(meanings["."] - meanings[","]) > 0:
             return float(next(iter(meanings.values())))
         # A wrong factor of 1,000 would page, so thousands need both the site's word and the logger's.
-        if (mark := self._mark(habits())) and (
-            mark in str(cell) or habits().decimal_mark == self._usual == mark
-        ):
+        mark = self._mark(habits())
+        if mark and (mark in str(cell) or habits().decimal_mark == self._usual == mark):
             return meanings[mark]
         own = "comma" if "," in str(cell) else "point"
         raise UserError(f"in {str(cell).strip()!r} the {own} may mark thousands; {SET_MARK}")
@@ -121,6 +118,15 @@ class Moment(NamedTuple):
     nears_autumn: bool = False
 
 
+@lru_cache(KEPT_CELLS)
+def _zoned(cell: str) -> Moment | None:
+    """The quick way, for ISO 8601 with an offset."""
+    with suppress(ValueError):
+        if _ZONED.fullmatch(cell):
+            return Moment(time_us := as_us(datetime.fromisoformat(cell)), time_us)
+    return None
+
+
 class TimeReader:
     """`label` has the heading and the unit of the time, which may name a zone."""
 
@@ -141,11 +147,10 @@ class TimeReader:
         return moment
 
     def _read(self, cell: str, came_us: int, habits: HabitsOf, records: int) -> Moment:
+        if self._is_plain and (zoned := _zoned(cell)):
+            return zoned
         if self._is_plain and _UNIX.fullmatch(cell):
             return self._unix(cell, came_us, habits, records)
-        if self._is_plain and _ZONED.fullmatch(cell):
-            with suppress(ValueError):
-                return Moment(time_us := as_us(datetime.fromisoformat(cell)), time_us)
         try:
             moment, proved = self._dated(cell, self._stated.date_order)
         except BadStamp:

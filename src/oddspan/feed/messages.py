@@ -33,9 +33,12 @@ def documents(text: str) -> list[Any]:
     """A message may have one on each line. A UserError stands for each that is no JSON."""
     try:
         try:
-            return [msgspec.json.decode(text)]
+            document = msgspec.json.decode(text)
         except msgspec.DecodeError:
-            return [msgspec.json.decode(_NOT_FINITE.sub(lambda found: found[1] or "null", text))]
+            document = msgspec.json.decode(_NOT_FINITE.sub(lambda found: found[1] or "null", text))
+        # The decoder keeps only the last of equal keys, and each key has a colon.
+        is_whole = msgspec.json.encode(document).count(b":") >= text.count(":")
+        return [document if is_whole else UserError(f"{shown(text)} has a key twice in one object")]
     except (msgspec.DecodeError, RecursionError) as error:
         lines = [line.strip().removesuffix(",") for line in text.split("\n") if line.strip()]
         if len(lines) > 1 and any(line[:1] + line[-1:] in ("{}", "[]") for line in lines):
@@ -76,10 +79,10 @@ def flattened(content: Any, path: str = "") -> Iterator[tuple[str, Cell]]:
 def row_of(
     record: Record, cells: dict[str, Cell], declared: Declaration, origin: str
 ) -> tuple[Header, list[Cell]]:
-    """Each expression of the declaration gives a further column, and the keys that it names are used up."""
+    """Each expression gives a further column. The keys that it names are used up, as are a preset's own."""
     own = declared.sensor_column, declared.value_column, declared.unit_column, declared.temperature_column
     roles = [*filter(None, own), *map(str, declared.stated.time_column or ()), *declared.only]
-    used = list[str]()
+    used = [*PRESETS[declared.format].envelope] if declared.format in PRESETS else []
     for text in (each for each in roles if each not in cells):
         search, paths = _expression(text)
         if (found := search({TOPIC: origin.split("/")} | record.fields)) is not None:

@@ -33,7 +33,6 @@ from oddspan.feed.meanings import Cell, HabitsOf
 from oddspan.feed.messages import documents, flattened, is_json, records_in, row_of
 from oddspan.feed.notices import Notices, gist_of
 from oddspan.feed.pins import Pins
-from oddspan.feed.propose import NO_TIME
 from oddspan.feed.repeated_hour import AutumnHours, Passage
 from oddspan.feed.revision_intervals import RevisionIntervals
 from oddspan.feed.rosters import LiveRoster
@@ -65,10 +64,7 @@ _UNENDED: Final = (
     "the last line has no line end, and may have been cut;"
     " if this source's files arrive whole, declare it with whole_files = true"
 )
-_NO_TABLE: Final = (
-    "is not in the form H1,601.2,2027-03-02T08:50:30Z, nor JSON, nor a table with a header;"
-    ' for line protocol, give Telegraf data_format = "json"'
-)
+_WAITS: Final = "this time is near the end of summer time, and waits for earlier lines that are read again"
 
 
 @dataclass
@@ -136,22 +132,23 @@ class PieceReader:
 
         Unless this machine's clock `is_sure`, it does not settle when a piece came.
         """
-        by_time, size, keys = defaultdict[tuple[int | None, bool], list[Piece]](list), 0, []
+        by_time, size, keys = defaultdict[tuple[int | None, bool, bool], list[Piece]](list), 0, []
         unread = self._db.execute(_UNREAD + _ORDERS[stage], (stage,))
         while size < STEP_BYTES[stage] and (found := unread.fetchone()):
             key, came_us, cause, lines, *fields = found
             piece = Piece(*fields)
-            by_time[came_us, piece.released].append(piece)
+            by_time[came_us, stage == Stage.AGAIN and _WAITS not in cause, piece.released].append(piece)
             self._held.count(cause, -lines)
             keys.append((key,))
             size += len(piece.body) + 1
         unread.close()
         self._db.executemany("DELETE FROM pieces WHERE id = ?", keys)
-        deliveries, self._is_again = list[SourcedRecords](), stage == Stage.AGAIN
-        if self._is_again and self._held.begins_anew():
+        deliveries = list[SourcedRecords]()
+        self._overtakes = stage == Stage.NEW and self._held.are_being_read
+        if stage == Stage.AGAIN and self._held.begins_anew():
             self._autumn.begin_anew()
-        for (came_us, _), own in by_time.items():
-            self._came_us = came_us or now_us
+        for (came_us, is_again, _), own in by_time.items():
+            self._came_us, self._is_again = came_us or now_us, is_again
             deliveries += self._together(own, came_us or (now_us if is_sure else None))
         self._autumn.save(now_us)
         for source in (pinned := self._loggers.save()):
@@ -179,7 +176,9 @@ class PieceReader:
         for part in parts:
             if not self._is_ignored(part):
                 for piece, cause, count in self._left_of(part):
-                    self._held.add(piece, cause, count, came_us)
+                    self._held.add(
+                        piece, cause, count, came_us, Stage.AGAIN if _WAITS in cause else Stage.HELD
+                    )
         return deliveries
 
     # From bytes to rows
@@ -262,8 +261,6 @@ class PieceReader:
         if isinstance(head, Head):
             sample = map(head.cells, [*head.records[:KNOWN_BY_LINES], *lines[:KNOWN_BY_LINES]])
             habits = self._habits(part, head.layout, sample)
-        elif part.piece.stream == MESSAGE and not part.declared:
-            head = _for_a_message(head, lines)
         for row, line in enumerate(lines, first):
             if not line.strip():
                 continue
@@ -337,6 +334,8 @@ class PieceReader:
             return
         (time_us, second_us, is_zoned, nears_autumn) = layout.moment(cells, self._came_us, habits)
         found = None
+        if nears_autumn and self._overtakes:
+            raise UserError(_WAITS)
         try:
             found = layout.row(cells, habits, part.columns)
         finally:  # A line that is held keeps the hour that its neighbours show.
@@ -403,14 +402,6 @@ class PieceReader:
                 is_marked = piece.body.startswith(codecs.BOM_UTF8)
                 own = own._replace(row=row, body=codecs.BOM_UTF8 * is_marked + body)
             yield own, self._worded(part, faults[rows[0]].cause, row), len(rows)
-
-
-def _for_a_message(cause: str, lines: list[str]) -> str:
-    """A table's advice is of no use for a message that is none."""
-    first = lines[0].strip()
-    if A_STAMP.search(first):
-        return f"{shown(first)} {_NO_TABLE}"
-    return cause if len(lines) > 1 else f"{shown(first)} {NO_TIME}"
 
 
 def _cause_of(error: Exception) -> str:

@@ -46,7 +46,6 @@ class Pins:
         )
         self._pinned: dict[tuple[object, ...], ProposedForm] = {}
         self.layouts: dict[tuple[int, Header], ColumnLayout] = {}
-        self._bare: dict[int, ProposedForm] = {}
 
     def declared(self, piece: Piece) -> Declaration | None:
         """By where it came from. So a declaration mends what its source had held while it had none."""
@@ -72,17 +71,14 @@ class Pins:
 
     def of_table(self, piece: Piece, lines: Sequence[str]) -> ProposedForm:
         """For the table that begins with these lines. Raises UserError."""
-        proposer = self.proposer(piece)
-        if piece.stream == MESSAGE and (bare := proposer.bare(lines[:20])):
-            return self._bare.setdefault(piece.layer, bare)
-        was_alone = False
+        proposer, was_alone = self.proposer(piece), False
         for line in lines[: 10 + (proposer.usual.header_row or 50)]:
             pin, is_current = self._pin(piece, line.strip())
             if pin and is_current:
                 return pin
             was_alone |= bool(pin and pin.is_alone)
         is_sole = piece.stream != MESSAGE and self._wiring.is_sole(Layer(piece.layer))
-        proposal = proposer.table(lines, was_alone or is_sole)
+        proposal = proposer.table(lines, was_alone or is_sole, piece.stream == MESSAGE)
         below = lines[[*map(str.strip, lines)].index(proposal.header) + 1 :] if proposal.header else ()
         return self._keep(piece, proposal.header, proposal) if any(map(A_STAMP.search, below)) else proposal
 

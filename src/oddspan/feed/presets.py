@@ -111,8 +111,7 @@ class Preset(NamedTuple):
             key: getattr(declared, key) or each for key, each in self.columns.items() if key != "time_column"
         }
         time_column = declared.stated.time_column or [self.columns["time_column"]]
-        ignore = [*(declared.stated.ignore or ()), *self.envelope]
-        stated = structs.replace(declared.stated, time_column=time_column, ignore=ignore)
+        stated = structs.replace(declared.stated, time_column=time_column)
         return structs.replace(declared, stated=stated, **own)
 
 

@@ -5,6 +5,7 @@
 
 import re
 from collections.abc import Sequence
+from functools import cached_property
 from typing import Any, Final
 
 from msgspec import Struct, structs
@@ -26,8 +27,12 @@ from oddspan.settings.schema import Declaration, ReadingsSettings, how_to_set
 from oddspan.site.held import HeldFile
 
 FORM: Final = 'send {"sensor": "H1", "value": 601.2, "time": "2027-03-02T08:50:30Z"}'
-NO_TIME: Final = f"has no time, so it may have waited at the broker for any length of time; {FORM}"
-_BARE: Final = re.compile(rf"[^,]+,[^,]*,[^,]*({A_STAMP.pattern})[^,]*(,[^,]*){{0,2}}")
+_NO_TIME: Final = f"has no time, so it may have waited at the broker for any length of time; {FORM}"
+_NO_TABLE: Final = (
+    "is not in the form H1,601.2,2027-03-02T08:50:30Z, nor JSON, nor a table with a header;"
+    ' for line protocol, give Telegraf data_format = "json"'
+)
+_BARE: Final = re.compile(rf"[^,]+,[^,=]*,[^,=]*({A_STAMP.pattern})[^,]*(,[^,]*){{0,2}}")
 _HOUSEKEEPING: Final = re.compile(r"v?batt?(ery)?([\W_]?v\w*|[\W_].*)?|rssi|snr|ptemp.*|seq\w*|f_?cnt|uptime")
 _A_QUALITY: Final = re.compile(r"qual|stat(us|e)|valid|\bq\b|\bok\b")
 _A_QUANTITY: Final = re.compile(r"measur|quantit|metric|param|type|kind")
@@ -80,6 +85,7 @@ class Proposer:
         own = structs.replace(own, **{x: y for x, y in structs.asdict(given or own).items() if y is not None})
         self.usual = structs.replace(own, interval_seconds=None, due_seconds=None, temperatures=None)
         self._plain = structs.replace(self.usual, **dict.fromkeys(LAYOUT))
+        self._unheaded = structs.replace(self._plain, time_format=self.usual.time_format)
 
     def sensor(self, cell: str, logger: Sequence[str] = ()) -> int | None:
         names = field_names(logger[0], logger[1], cell) if logger else [cell]
@@ -89,24 +95,30 @@ class Proposer:
 
     # Tables
 
-    def bare(self, lines: Sequence[str]) -> ProposedForm | None:
-        """For a message of lines such as H1,601.2,TIME. Unlike a header, its first has figures."""
-        lines = [line.strip() for line in lines if line.strip()]
-        if not (
-            any(map(_BARE.fullmatch, lines))
-            and (re.search(r",\s*-?\d", lines[0]) or _BARE.fullmatch(lines[0]))
-        ):
-            return None
+    @cached_property
+    def _bare(self) -> ProposedForm:
+        """For a message of lines such as H1,601.2,TIME."""
         header = "sensor", "value", "time", "temperature"
-        stated = structs.replace(self._plain, time_format=self.usual.time_format, uneven_rows="whole")
+        stated = structs.replace(self._unheaded, uneven_rows="whole")
         declared = self._declared(dict.fromkeys(header, ""), ["time"], stated)
         if self._layer:
             declared = structs.replace(declared, value_column="value", temperature_column="temperature")
         return ProposedForm(structs.replace(declared, header=header))
 
-    def table(self, lines: Sequence[str], is_alone: bool) -> ProposedForm:
+    def table(self, lines: Sequence[str], is_alone: bool, is_a_message: bool) -> ProposedForm:
         """From its first lines. Raises UserError."""
-        found, plain = self._found(lines)
+        first, *rest = [*filter(None, map(str.strip, lines[:20]))] or [""]
+        has_figures = re.search(r",\s*-?\d", first)  # A header has none.
+        if is_a_message and any(map(_BARE.fullmatch, [first, *rest] if has_figures else [first])):
+            return self._bare
+        try:
+            found, plain = self._found(lines)
+        except UserError:
+            if is_a_message and (A_STAMP.search(first) or not rest):  # A table's advice is of no use.
+                raise UserError(
+                    f"{shown(first)} {_NO_TABLE if A_STAMP.search(first) else _NO_TIME}"
+                ) from None
+            raise
         sensors = {self.sensor(cell, found.logger) for cell in found.headings}
         is_alone, doubts = is_alone or sensors >= self._roster.in_use, dict[int, str]()
         if plain and not is_alone and plain.top != found.top:
@@ -190,9 +202,10 @@ class Proposer:
             cure = (
                 f"if another key has it, {how_to_set('time_column')}; `oddspan add-source` reads nested ones"
             )
-            raise UserError(f"a record with the keys {', '.join(map(shown, [*cells][:8]))} {NO_TIME}; {cure}")
-        stated = structs.replace(self._plain, time_format=self.usual.time_format)
-        declared = self._declared(cells, clock, stated, is_a_message=True)
+            raise UserError(
+                f"a record with the keys {', '.join(map(shown, [*cells][:8]))} {_NO_TIME}; {cure}"
+            )
+        declared = self._declared(cells, clock, self._unheaded, is_a_message=True)
         inner = {key: key.removeprefix("values.") for key in cells if key.startswith("values.")}
         return ProposedForm(structs.replace(declared, format="json", sensors=inner))
 

@@ -62,13 +62,15 @@ class AutumnHours:
             row = first_us, line.writer, *own, time_us, line.is_sound
             db.execute("REPLACE INTO autumn VALUES (?, ?, ?, ?, ?, ?)", row)
         for whose in line.writer, line.run:
+            if line.is_again:  # New lines follow it too, also once the held ones begin anew.
+                key = f"False {line.is_sound} {whose}"
+                self._lasts[key] = max(self._lasts.get(key, (0, "")), (time_us, line.run))
             self._lasts[f"{line.is_again} {line.is_sound} {whose}"] = time_us, line.run
         self._is_saved = False
         return time_us
 
     def _last(self, whose: str, line: Passage) -> tuple[int, str]:
-        """A new line also follows those that had been held."""
-        keys = (f"{x} {y} {whose}" for x in (True, line.is_again) for y in (True, line.is_sound))
+        keys = (f"{line.is_again} {is_sound} {whose}" for is_sound in (True, line.is_sound))
         return max(self._lasts.get(key, (0, "")) for key in keys)
 
     def _is_later(self, first_us: int, second_us: int, line: Passage, had: list[tuple[bool, int]]) -> bool:

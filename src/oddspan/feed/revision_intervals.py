@@ -15,7 +15,7 @@ from typing import Final, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from oddspan.feed.cells import OpenRound, RoundRecords, Taken
+from oddspan.feed.cells import Chosen, OpenRound, RoundRecords, Taken
 from oddspan.feed.held_sensors import NEVER, HeldSensors
 from oddspan.feed.judge import CentralJudge
 from oddspan.feed.spool import FeedSpool
@@ -31,7 +31,6 @@ from oddspan.site.model import Site
 UNTAKEN: Final = -1
 
 Ints = NDArray[np.int64]
-Chosen = NDArray[np.bool_]
 
 
 class Gauging:

@@ -22,7 +22,7 @@ from numpy.typing import NDArray
 
 from oddspan.feed import medians, rivals
 from oddspan.feed.ahead import AHEAD_US
-from oddspan.feed.cells import FIELDS, STEP_CELLS, OpenRound, RoundRecords, Taken, packed
+from oddspan.feed.cells import FIELDS, STEP_CELLS, OpenRound, RoundRecords, packed
 from oddspan.feed.notices import Notices
 from oddspan.feed.peaks import LimitWatch
 from oddspan.feed.recall import Recall
@@ -70,7 +70,7 @@ class Rounds:
         self.intervals = RevisionIntervals(self._spool, history, self.cells, now_s)
         blanked = self.cells.blanked()
         fits = ~np.isnan(self.intervals.in_range(blanked))
-        self.cells.put(Layer.READINGS, Taken._make(each[fits] for each in blanked), self.cells.news_s)
+        self.cells.put(Layer.READINGS, blanked.only(fits), self.cells.news_s)
         self._unlisted.revise(self.intervals)
         self._reports.revise(site)
         medians.keep_earlier(self._spool, self.cells, self.intervals, now_s)

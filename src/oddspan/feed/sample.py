@@ -67,7 +67,7 @@ class SourceSample:
 
     def _of_a_table(self) -> Declaration:
         lines = lines_of(self._text)[:OPENING_LINES]
-        form = (self._is_a_message and self._proposer.bare(lines)) or self._proposer.table(lines, True)
+        form = self._proposer.table(lines, True, self._is_a_message)
         stated = form.declared.stated
         if form.header and (stated.headings or int in map(type, stated.time_column or ())):
             stated = structs.replace(stated, header_row=[*map(str.strip, lines)].index(form.header) + 1)
@@ -90,11 +90,8 @@ class SourceSample:
         own = PRESETS[form.format].filled(form) if form.format in PRESETS else form
         keys = self._roles(cells, own)
         names = {key: name for name, key in keys.items()}
-        flat = {
-            names.get(x, x): cell
-            for x, cell in cells.items()
-            if x in names or x not in (own.stated.ignore or ())
-        }
+        envelope = PRESETS[form.format].envelope if form.format in PRESETS else ()
+        flat = {names.get(x, x): cell for x, cell in cells.items() if x in names or x not in envelope}
         flat |= {"time": ""} if given.stated.time_column else {}
         found = self._proposer.keys(
             flat if "value" in keys else {x: flat[x] for x in flat if x != "sensor"}
