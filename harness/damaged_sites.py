@@ -141,7 +141,7 @@ class DamagedSite:
         `raised` then counts the alarms of damaged sensors.
         """
         panel, reader, lists, owed = Panel(), Panel(), deque([(), ()]), set()
-        self.raised, self.listings, self.zeros, counted = 0, [], [], [set()]
+        self.raised, self.listings, self.zeros, runs = 0, [], [], {}
         for number in range(ROUNDS):
             self._revise(number)
             site, offsets = self.log.site, self.offsets[number]
@@ -154,8 +154,9 @@ class DamagedSite:
             alarms = {a.origin.alarm.sensor: panel.now(a) for a in panel.alarms.values() if a.origin.reading}
             yield from (wrong for each in alarms.items() for wrong in self._wrong_alarm(*each))
             is_settled = not self._awaits_letters(number)
-            counted.append({sensor for sensor, own in self.listings[-1].items() if own.certain or is_settled})
-            thrice = set.intersection(*counted[-3:])
+            counts = {sensor: own.certain or is_settled for sensor, own in self.listings[-1].items()}
+            runs = {sensor: runs.get(sensor, 0) + count for sensor, count in counts.items()}
+            thrice = {sensor for sensor, run in runs.items() if run >= 3 and counts[sensor]}
             yield from (f"S{each} lacks its alarm in round {number}" for each in (owed | thrice) - {*alarms})
             sound = [each.id for sensor, each in alarms.items() if each.resettable and not offsets[sensor]]
             if number % 40 == 39:

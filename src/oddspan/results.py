@@ -129,14 +129,16 @@ class Results:
     def late_rows(
         self, table: tables.Table, start: When | None = None, end: When | None = None
     ) -> Iterator[tables.Row]:
-        """As `rows`, of the late verdicts. Each has all its values, though `rows` has them too."""
+        """As `rows`, of the late verdicts. A reading that several of them hold comes with the first."""
         verdicts, meanings = self.late(start, end), self.meanings()
         if table != "values":
             return tables.rows(verdicts, table, meanings)
-        revisions = {each.round: each.revision for each in verdicts}
+        revisions, lasts = {}, {}
+        for verdict in verdicts:
+            revisions[verdict.round], lasts[verdict.time] = verdict.revision, verdict.round
         values = (decode(body, RoundValues) for body in self._source.late(values=True))
         chosen = (replace(each, revision=revisions[each.round]) for each in values if each.round in revisions)
-        return tables.value_rows(chosen, meanings)
+        return tables.first_value_rows(chosen, meanings, lasts)
 
     def round_values(self, rounds: Rounds | None = None) -> Iterator[RoundValues]:
         """Every saved reading once, round by round. A late one is with the round that is nearest in time."""

@@ -291,3 +291,15 @@ def test_a_message_that_has_a_key_twice_is_held(begin, twice):
 def test_the_advice_for_a_preset_s_source_names_only_what_its_user_has_to_write(begin):
     bench = heard(begin, f'format = "chirpstack"\n{LORA}', chirpstack("X1", TIME, WARM))
     assert judged(bench) == [] and 'set ignore = ["X1"]' in bench.warning
+
+
+def test_pins_are_shown_through_restarts_until_their_source_is_declared(begin, path, tmp_path):
+    bench, logger = begin(at=3)
+    append(path, "time;H1\n" + "".join(f"{logger.stamp(n)};601,5\n" for n in range(3)))
+    for _ in range(2):
+        bench.run()
+        layout, mark = bench.feed.pins
+        assert layout.startswith(f"{path} is read as") and '= ";"' in layout and '= ","' in mark
+        bench.restart()
+    bench.revise(wired_site(tmp_path / "revised", more=declared(path)))
+    assert bench.run() == [] and bench.feed.pins == []

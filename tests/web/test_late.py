@@ -79,3 +79,19 @@ def test_the_values_of_late_verdicts_are_exported(cluster, tmp_path_factory):
         ("1970-01-10", "S6", "402.6", "raw"),
         ("1970-01-11", "S4", "123.4", "raw"),
     ]
+
+
+def test_a_reading_that_several_late_verdicts_hold_is_exported_once(cluster, tmp_path_factory):
+    first = Value(4, 1234, None)
+    for day, more in (20, []), (21, []), (20, [Value(5, 7, None)]), (20, [Value(5, 8, None)]):
+        verdict = decide(cluster.site, day, values=[first, *more])
+        cluster.save_late(structs.replace(verdict, clock=55, time_ms=day * DAY_MS))
+    out = tmp_path_factory.mktemp("export") / "late.csv"
+    client.export(cluster.urls[0], out, client.TableName.values, late=True, start="1970-01-21")
+    rows = [row for row in csv.DictReader(out.read_text("utf-8-sig").splitlines()) if row["sensor"] != "S6"]
+    assert [(row["time"][8:10], row["sensor"], row["value"]) for row in rows] == [
+        ("21", "S4", "123.4"),
+        ("22", "S4", "123.4"),
+        ("21", "S5", "0.07"),
+        ("21", "S5", "0.08"),
+    ]

@@ -50,6 +50,7 @@ class Status:
     channel with `due_seconds`. `late` counts the saved late verdicts.
     `indexing`: it answers for rounds already, and `serving` only waits for its alarms to be worked out.
     `records_lag_s` is how far the rounds' times are behind `now` because the loggers' clocks are slow.
+    `undeclared` has the last 20 settings that a feed has worked out for sources without a declaration.
     """
 
     name: str
@@ -73,6 +74,7 @@ class Status:
     late: int = 0
     indexing: bool = False
     records_lag_s: float = 0
+    undeclared: tuple[str, ...] = ()
 
 
 @dataclass(frozen=True)

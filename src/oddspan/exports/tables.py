@@ -135,6 +135,17 @@ def value_rows(rounds: Iterable[RoundValues], meanings: Meanings) -> Iterator[Ro
                 yield each.round, each.time, name, *columns, are
 
 
+def first_value_rows(late: Iterable[RoundValues], meanings: Meanings, lasts: dict[str, int]) -> Iterator[Row]:
+    """Without repeated readings. `lasts` has the number of each time's last verdict."""
+    seen: dict[str, set[Row]] = {}
+    for each in late:
+        known = seen.pop(each.time, set())
+        rows = [row for row in value_rows([each], meanings) if row[3:5] not in known]
+        if each.round < lasts[each.time]:
+            seen[each.time] = known.union(row[3:5] for row in rows)
+        yield from rows
+
+
 def event_row(event: Event) -> Row:
     head = event.number, event.round, event.time, event.change, event.alarm
     action = event.escalated, event.shelved, event.operator, event.comment

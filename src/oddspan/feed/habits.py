@@ -6,12 +6,12 @@ so what one has shown never decides for another, though both write like files in
 
 import hashlib
 import zlib
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import Final
 
-from msgspec import Struct, msgpack
+from msgspec import Struct, msgpack, structs
 
-from oddspan.feed.spool import FeedSpool, draw_id
+from oddspan.feed.spool import MESSAGE, FeedSpool, Piece, draw_id
 
 AGREEING: Final = 3
 """So many records pin a meaning. Fewer may be damaged."""
@@ -25,8 +25,8 @@ class Habits(Struct):
     """By setting, a value that is not pinned, and how many records running have shown it."""
 
     @property
-    def pinned(self) -> tuple[str | None, ...]:
-        return self.decimal_mark, self.date_order, self.time_format
+    def pinned(self) -> dict[str, str]:
+        return {key: each for key, each in structs.asdict(self).items() if isinstance(each, str)}
 
     def see(self, key: str, value: str, records: int = 1) -> None:
         last, count = self.votes.pop(key, (value, 0))
@@ -36,6 +36,10 @@ class Habits(Struct):
             self.votes[key] = value, count
 
 
+def source_of(piece: Piece) -> str:
+    return piece.origin if piece.stream == MESSAGE else piece.source or piece.origin
+
+
 class Loggers:
     """Call `save` in each transaction."""
 
@@ -43,23 +47,21 @@ class Loggers:
         self._db, self._state = spool.db, spool.state
         self._writers: dict[tuple[object, str], int] = {}
         self._habits: dict[int, Habits] = {}
-        self._lent: dict[int, tuple[str, bytes]] = {}
-        """By logger, its source and its habits as they are stored."""
+        self._lent: dict[int, tuple[Piece, bytes]] = {}
+        """By logger, a piece of its own and its habits as they are stored."""
 
-    def habits(
-        self, layer: int, source: str, separator: str, header: list[str], names: Sequence[str]
-    ) -> Habits:
+    def habits(self, piece: Piece, separator: str, header: list[str], names: Sequence[str]) -> Habits:
         """`names` has some of a long table's sensors. A wide one's are in its header."""
-        form, names = repr((layer, source, separator, header)), names or [""]
+        form, names = repr((piece.layer, source_of(piece), separator, header)), names or [""]
         if (logger := self._writers.get((form, names[0]))) is None:
             logger = self._writers[form, names[0]] = self._identify(form, names)
         if logger not in self._habits:
             # 0.4.0 kept habits by the header alone.
-            old = self._state.habits.get(zlib.crc32(",".join(header).encode(), layer), {})
+            old = self._state.habits.get(zlib.crc32(",".join(header).encode(), piece.layer), {})
             found = self._db.execute("SELECT body FROM habits WHERE logger = ?", (logger,)).fetchone()
             self._habits[logger] = msgpack.decode(found[0] if found else msgpack.encode(old), type=Habits)
         if logger not in self._lent:
-            self._lent[logger] = source, msgpack.encode(self._habits[logger])
+            self._lent[logger] = piece, msgpack.encode(self._habits[logger])
         return self._habits[logger]
 
     def _identify(self, form: str, names: Sequence[str]) -> int:
@@ -72,13 +74,11 @@ class Loggers:
         )
         return logger
 
-    def save(self) -> set[str]:
-        """Returns the sources for which a meaning has been pinned."""
-        sources = set()
-        for logger, (source, before) in self._lent.items():
+    def save(self) -> Iterator[tuple[Piece, dict[str, str]]]:
+        """Gives the settings of each logger for which a meaning has been pinned."""
+        while self._lent:
+            logger, (piece, before) = self._lent.popitem()
             if (body := msgpack.encode(habits := self._habits[logger])) != before:
                 self._db.execute("REPLACE INTO habits VALUES (?, ?)", (logger, body))
                 if habits.pinned != msgpack.decode(before, type=Habits).pinned:
-                    sources.add(source)
-        self._lent = {}
-        return sources
+                    yield piece, habits.pinned

@@ -84,7 +84,9 @@ class FeedLink:
                 return 0
         return BATCH_VERDICTS
 
-    def deliver(self, standstill: str | None, warning: str | None, recalls: Recalls | None) -> None:
+    def deliver(
+        self, standstill: str | None, warning: str | None, recalls: Recalls | None, pins: Sequence[str] = ()
+    ) -> None:
         """Forgets what is saved, and sends each station the next verdicts that it wants."""
         replies, before = self._client.replies.items(), self._fed
         receipts = {name: r.receipt for name, r in replies if r.receipt and r.receipt.start == before.start}
@@ -96,7 +98,7 @@ class FeedLink:
                 self._spool.db.execute("DELETE FROM outbox WHERE serial < ?", (first,))
         state, (from_ms, late) = self._spool.state, recalls or (None, [])
         self._fed = Fed(
-            before.start, first, [], standstill, warning, state.asks, from_ms, late, state.last_loss
+            before.start, first, [], standstill, warning, state.asks, from_ms, late, state.last_loss, [*pins]
         )
         self._beat = self._report()
         self._delivered_s = now_s = time.monotonic()

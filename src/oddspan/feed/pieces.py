@@ -24,7 +24,7 @@ from msgspec import msgpack
 
 from oddspan.errors import UserError
 from oddspan.feed.ahead import AheadRecords
-from oddspan.feed.habits import Habits, Loggers
+from oddspan.feed.habits import Habits, Loggers, source_of
 from oddspan.feed.heads import Head, Heads, Opening
 from oddspan.feed.held import Held, Stage
 from oddspan.feed.intake import RowIntake, SourcedRecords
@@ -43,7 +43,7 @@ from oddspan.readings.numerals import NOT_A_NUMBER, is_number
 from oddspan.readings.temperatures import reworded
 from oddspan.readings.text import as_text, shown
 from oddspan.readings.times import SECOND_US
-from oddspan.settings.schema import JSON_FORMATS, Declaration, how_to_add, how_to_set
+from oddspan.settings.schema import JSON_FORMATS, Declaration, as_toml, how_to_add, how_to_set
 
 STEP_BYTES: Final = {Stage.NEW: 1 << 20, Stage.AGAIN: 1 << 16}
 TIDY_S: Final = 600.0
@@ -123,6 +123,10 @@ class PieceReader:
         self._tidy_s = 0.0
 
     @property
+    def pins(self) -> list[str]:
+        return [text for _, text in self._pins.shown]
+
+    @property
     def spare_names(self) -> list[str]:
         """The columns of the latest tables that are no sensors', and are held alone."""
         return [*{name: None for layout in self._pins.layouts.values() for name in layout.spare_names}]
@@ -151,8 +155,9 @@ class PieceReader:
             self._came_us, self._is_again = came_us or now_us, is_again
             deliveries += self._together(own, came_us or (now_us if is_sure else None))
         self._autumn.save(now_us)
-        for source in (pinned := self._loggers.save()):
-            self._held.again(source)
+        for piece, settings in (pinned := [*self._loggers.save()]):
+            self._pins.tell(piece, f"has shown {as_toml(settings)}")
+            self._held.again(source_of(piece))
         if by_time and time.monotonic() >= self._tidy_s:
             self._tidy_s = time.monotonic() + TIDY_S
             self._heads.tidy()
@@ -301,28 +306,16 @@ class PieceReader:
         """Few cells need them. A declared source learns none."""
         if part.declared and part.declared.name:
             return Habits
-        piece, found = part.piece, list[Habits]()
+        found = list[Habits]()
 
         def habits() -> Habits:
             if not found:
-                names = (
-                    [x for cells in sample if (x := layout.name_in(cells))]
-                    if layout.sensor is not None
-                    else []
-                )
+                names = [] if layout.sensor is None else [*filter(None, map(layout.name_in, sample))]
                 known = [x for x in names if self._roster.index.get(x) is not None] or names[:1]
                 form, own = [*layout.header.logger, *layout.headings], layout.declared
                 if own.value_column and (own.format == "json" or own.header):  # Whatever further keys it has.
                     form = ["sensor", own.value_column, *map(str, own.stated.time_column or ())]
-                found.append(
-                    self._loggers.habits(
-                        piece.layer,
-                        piece.origin if piece.stream == MESSAGE else piece.source or piece.origin,
-                        layout.declared.separator,
-                        form,
-                        known,
-                    )
-                )
+                found.append(self._loggers.habits(part.piece, own.separator, form, known))
             return found[0]
 
         return habits

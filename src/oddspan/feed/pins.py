@@ -24,6 +24,8 @@ from oddspan.settings.schema import Declaration, as_toml
 
 log = logging.getLogger(__name__)
 
+MOST_SHOWN: Final = 20
+SHOWN_CHARS: Final = 500
 KEPT_LAYOUTS: Final = 256
 KEPT_ORIGINS: Final = 1 << 16
 
@@ -46,6 +48,9 @@ class Pins:
         )
         self._pinned: dict[tuple[object, ...], ProposedForm] = {}
         self.layouts: dict[tuple[int, Header], ColumnLayout] = {}
+        shown = spool.recall("pins", list[tuple[Piece, str]]) or []
+        self.shown = [(piece, text) for piece, text in shown if not self.declared(piece)]
+        """The latest pins of the files and topics that are still undeclared, for the status."""
 
     def declared(self, piece: Piece) -> Declaration | None:
         """By where it came from. So a declaration mends what its source had held while it had none."""
@@ -112,5 +117,11 @@ class Pins:
             (*(key := self._key(piece, form)), msgpack.encode(proposal)),
         )
         self._pinned[key] = proposal
-        log.info("%s is not declared, and is read as %.2000s", piece.origin, as_toml(proposal.declared.table))
+        self.tell(piece, f"is read as {as_toml(proposal.declared.table)}")
         return proposal
+
+    def tell(self, piece: Piece, fact: str) -> None:
+        log.info("%s is not declared, and %.2000s", piece.origin, fact)
+        own = Piece(piece.layer, piece.origin, piece.stream, 0, b"", piece.source)
+        self.shown = [*self.shown, (own, f"{piece.origin} {fact}"[:SHOWN_CHARS])][-MOST_SHOWN:]
+        self._spool.remember("pins", self.shown)

@@ -117,6 +117,10 @@ class Feed:
     def recalls(self) -> Recalls | None:
         return self._rounds.recall.wanted if self._digest else None
 
+    @property
+    def pins(self) -> list[str]:
+        return self._pieces.pins if self._digest else []
+
     def gather(self, now_s: float, at_once: bool = False) -> bool:
         """From the sources that are due, or `at_once` from all. Returns whether any has more to give."""
         due_s, since_us = time.monotonic(), self._spool.since_us
@@ -332,5 +336,5 @@ def _step(feed: Feed, link: FeedLink) -> bool:
         if not busy and (room := link.room):
             busy = feed.judge(now_s, link.known, voice.receipt.watched if voice.receipt else (), room)
         busy |= feed.is_behind
-    link.deliver(feed.standstill, feed.notices.summary, feed.recalls)
+    link.deliver(feed.standstill, feed.notices.summary, feed.recalls, feed.pins)
     return busy

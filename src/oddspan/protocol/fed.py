@@ -42,6 +42,8 @@ class Fed(Struct, frozen=True, omit_defaults=True):
     """And for the late verdicts with these digests."""
     last_loss: int | None = None
     """That of the log for which it has made its verdicts."""
+    undeclared: list[str] = []
+    """How it reads the sources that have no declaration."""
 
 
 class LogEntry(Struct, frozen=True, array_like=True):

@@ -138,6 +138,7 @@ class StationBackend:
             reason=hung or status.reason or standstill,
             warning="; ".join(filter(None, (self._pair.revisions.warning, of_feed, *troubles))) or None,
             stalls={part: cause for part, cause in stalls.items() if cause},
+            undeclared=tuple(fed.undeclared) if fed else (),
         )
 
     def set_wanted(self, wanted: Wanted) -> None:
