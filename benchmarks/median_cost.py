@@ -2,8 +2,8 @@
 
     python -m benchmarks.median_cost --sensors 6000 --seeds 3 --rounds 2880
 
-Each sensor begins with a day of medians in its flash, taken from the bridge's own readings, and its turns begin
-when the warm-up ends. So the metered rounds are those of any later day, and both runs are the same until then.
+Each sensor begins with a day of medians in its flash, taken from the bridge's own readings, and the turns
+begin when the warm-up ends. So both runs are the same until then, and the rest is like any later day.
 """
 
 import argparse

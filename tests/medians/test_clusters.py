@@ -1,0 +1,74 @@
+"""Medians through real hosts, gateways and stations, into the archive."""
+
+import random
+from datetime import UTC, datetime
+
+import pytest
+
+from harness.medians import FOUR_HOURS_S, Truth, weathered_site
+from harness.processes import kill, oddspan, until
+from harness.sites import random_site
+from oddspan import Results
+
+START = datetime(2026, 3, 1, 1, 7, tzinfo=UTC)
+
+
+def archived(source):
+    """By sensor and block, the value and the temperature, or the reason for the gap."""
+    found = {}
+    for form in "gaps", "long":
+        for name, began, *cells in Results(source).archive(form=form).rows():
+            found[int(name[1:]), int(began.timestamp() // FOUR_HOURS_S)] = tuple(cells)
+    return found
+
+
+def wanted(truth, sensors):
+    medians = {(s, block): truth.medians(s, block, 1) for s in range(sensors) for block in truth.rounds}
+    return {key: pytest.approx(own if own[0] else ("no_reading",)) for key, own in medians.items()}
+
+
+@pytest.mark.parametrize("options", [["--no-radio"], ["--hosts", 2]])
+@pytest.mark.parametrize("interval_s", [30, 3600])
+def test_a_backtest_archives_every_block_with_its_last(tmp_path, options, interval_s):
+    site, truth = weathered_site(tmp_path / "site", 12, 70, start=START, interval_s=interval_s, gateways=2)
+    assert oddspan("run", site.folder, "--out", tmp_path / "out", *options).returncode == 0
+    assert archived(tmp_path / "out") == wanted(truth, 12)
+
+
+def test_readings_without_times_go_by_the_times_of_their_rounds(tmp_path, processes):
+    site = random_site(tmp_path / "site", "star", 6, rounds=260, round_seconds=120)
+    _, members = processes.up(site, tmp_path / "data", "--hosts", 1, "--speed", 10**5)
+    rounds = processes.rounds(url := members["a"]["url"], at_least=260)
+    values = [site.values(range(6))(number).tolist() for number in range(260)]
+    times_s = [datetime.fromisoformat(each["time"]).timestamp() for each in rounds]
+    truth = Truth(values, [[float("nan")] * 6] * 260, times_s)
+    until(lambda: archived(url) == wanted(truth, 6))
+
+
+@pytest.mark.parametrize(("seed", "interval_s", "rounds"), [(1, 3600, 500), (2, 120, 1100)])
+def test_no_median_is_lost_or_wrong_through_kills_of_hosts_and_stations(
+    tmp_path, processes, seed, interval_s, rounds
+):
+    rng = random.Random(seed)
+    site, truth = weathered_site(
+        tmp_path / "site", 6, rounds, start=START, interval_s=interval_s, shape="star", round_seconds=120
+    )
+    _, members = processes.up(site, tmp_path / "data", "--hosts", 1, "--speed", 10**5)
+
+    def saved():
+        return max(processes.status(members[name]["url"]).get("last_saved") or 0 for name in "abc")
+
+    victims = [["host-0"], [*"abc"], [*"ab"], ["c", "host-0"], [rng.choice("abc")]]
+    for at, names in zip(sorted(rng.sample(range(rounds - 100), 5)), rng.sample(victims, 5), strict=True):
+        until(lambda at=at: saved() >= at)
+        for name in names:
+            kill(members[name])
+        for name in names:
+            members[name]["pid"] = processes.spawn(members[name]["argv"]).pid
+    until(lambda: saved() == rounds - 1, 300)
+    true, url = wanted(truth, 6), members["a"]["url"]
+    until(lambda: processes.status(url).get("serving"))
+    found = until(lambda: (own := archived(url)).keys() == true.keys() and own)
+    restarted = {key for key, cells in found.items() if cells == ("restarted",)}
+    assert all(found[key] == true[key] for key in true.keys() - restarted)
+    assert len(restarted) < len(true) / 2

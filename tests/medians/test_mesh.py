@@ -1,0 +1,60 @@
+"""A mesh's medians, from the sensors to the host."""
+
+from datetime import UTC, datetime
+
+import pytest
+
+from harness.medians import rows_in, standing, weathered_site
+from harness.mesh.median_trials import MedianTrial
+from harness.scenes import power
+from harness.sites import edit_site, random_site, with_cells
+from oddspan.protocol.medians import MedianGap
+from oddspan.sim.local import play
+from oddspan.site.load import load_site
+
+START = datetime(2026, 3, 1, 1, 7, tzinfo=UTC)
+
+
+@pytest.mark.parametrize(("seed", "outage_days"), [(1, 0), (2, 0), (3, 2.5)])
+def test_every_median_is_right_and_comes_by_radio_within_two_days(tmp_path, seed, outage_days):
+    outcome = MedianTrial(tmp_path, seed, stormy_days=1, outage_days=outage_days, sensors=8).play()
+    assert outcome.taken > 100
+    assert (outcome.late, outcome.untouched_gaps) == ([], [])
+
+
+@pytest.mark.parametrize("interval_s", [30, 420, 3600, 6 * 3600, 86400])
+def test_a_run_has_every_block_of_a_file_of_any_interval(tmp_path, interval_s):
+    site, truth = weathered_site(tmp_path, 10, 100, start=START, interval_s=interval_s)
+    kept = standing(rows_in(play(site).medians))
+    assert kept.keys() == {(sensor, block) for sensor in range(10) for block in truth.rounds}
+    for row in kept.values():
+        truth.check(row, 1)
+        assert row.gap in (MedianGap.NONE, MedianGap.NO_READING)
+
+
+def test_a_new_gauge_leaves_a_gap_until_its_sensor_has_heard_of_it(tmp_path):
+    site, truth = weathered_site(tmp_path, 10, 120, start=START, interval_s=3600)
+    edit_site(tmp_path, tmp_path / "revisions" / "42", sensors=with_cells("zero", S3=50))
+    away = [*power(site, [10], 41, 20, "off"), *power(site, [10], 52, 0, "on")]
+    kept, first = standing(rows_in(play(load_site(tmp_path), events=away).medians)), min(truth.rounds)
+    gaps = sorted(key for key, row in kept.items() if row.gap is MedianGap.REVISED)
+    assert gaps == [(3, first + 10 + place) for place in range(len(gaps))]
+    assert 3 <= len(gaps) < 15
+    assert {
+        (block > first + 10, row.revision) for (s, block), row in kept.items() if s == 3 and row.value
+    } == {
+        (False, 0),
+        (True, 1),
+    }
+
+
+def test_each_block_in_which_a_sensor_was_off_has_that_reason(tmp_path):
+    site, truth = weathered_site(tmp_path, 10, 100, start=START, interval_s=3600)
+    away = [*power(site, [4], 20, 9, "off"), *power(site, [4], 40, 9, "on")]
+    kept, first = standing(rows_in(play(site, events=away).medians)), min(truth.rounds)
+    assert [kept[4, first + place].gap.name for place in range(4, 11)] == ["NONE", *["RESTARTED"] * 6]
+    assert kept[4, max(truth.rounds)].value
+
+
+def test_a_rival_pays_for_no_medians(tmp_path):
+    assert play(random_site(tmp_path, sensors=10), "packed").medians == []
