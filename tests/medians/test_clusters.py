@@ -37,7 +37,7 @@ def test_a_backtest_archives_every_block_with_its_last(tmp_path, options, interv
 
 def test_readings_without_times_go_by_the_times_of_their_rounds(tmp_path, processes):
     site = random_site(tmp_path / "site", "star", 6, rounds=260, round_seconds=120)
-    _, members = processes.up(site, tmp_path / "data", "--hosts", 1, "--speed", 10**5)
+    _, members = processes.up(site, tmp_path / "data", "--hosts", 1, "--speed", 3000)
     rounds = processes.rounds(url := members["a"]["url"], at_least=260)
     values = [site.values(range(6))(number).tolist() for number in range(260)]
     times_s = [datetime.fromisoformat(each["time"]).timestamp() for each in rounds]
@@ -53,7 +53,7 @@ def test_no_median_is_lost_or_wrong_through_kills_of_hosts_and_stations(
     site, truth = weathered_site(
         tmp_path / "site", 6, rounds, start=START, interval_s=interval_s, shape="star", round_seconds=120
     )
-    _, members = processes.up(site, tmp_path / "data", "--hosts", 1, "--speed", 10**5)
+    _, members = processes.up(site, tmp_path / "data", "--hosts", 1, "--speed", 3000)
 
     def saved():
         return max(processes.status(members[name]["url"]).get("last_saved") or 0 for name in "abc")

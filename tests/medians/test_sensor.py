@@ -91,6 +91,7 @@ def test_a_median_leaves_out_rounds_without_a_reading_and_their_temperatures():
         (19, 20, {0: 3, 1: "RESTARTED", 2: 9, 3: 9}),
         (10, 10, {0: 3, 1: 9, 2: 9, 3: 9}),
         (12, 25, {0: 3, 2: "RESTARTED", 3: 9}),
+        (5, 25, {0: "RESTARTED", 2: "RESTARTED", 3: 9}),
         (22, 18, {0: 3, 1: 3, 2: 9, 3: 9}),
     ],
 )

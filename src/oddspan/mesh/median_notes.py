@@ -1,5 +1,6 @@
 """A sensor's medians on the air: its turns, its notes, and the orders that ask again."""
 
+import math
 from collections.abc import Sequence
 from itertools import accumulate, pairwise
 from typing import Final, NamedTuple
@@ -13,6 +14,7 @@ DAY_BLOCKS: Final = 6
 KEPT_BLOCKS: Final = 7 * DAY_BLOCKS + 1
 """A week, and one more, as a block may end while the week is sent."""
 _BLOCK_SLOTS: Final = BLOCK_MS * SLOTS_PER_SECOND // 1000
+_FIRST_BITS: Final = 11
 _BLOCK_BITS: Final = 18
 """With so many, the number of any block until the year 2029 takes 19 bits, and then 21."""
 
@@ -110,14 +112,18 @@ def _plain(
 
 
 def _write_series(out: Writer, values: list[int]) -> None:
+    """A thermometer that counts tenths of a degree gives a common factor, which saves three bits of each."""
     if values:
-        out.signed(values[0], 12)
-        out.rice([zigzag(each - before) for before, each in pairwise(values)])
+        out.number((factor := math.gcd(*values) or 1) - 1)
+        out.signed(values[0] // factor, _FIRST_BITS)
+        out.rice([zigzag((each - before) // factor) for before, each in pairwise(values)])
 
 
 def _read_series(source: Reader, count: int) -> list[int]:
-    first = source.signed(12) if count else 0
-    return [*accumulate(map(unzigzag, source.rice(count - 1)), initial=first)] if count else []
+    if not count:
+        return []
+    factor, first = source.number() + 1, source.signed(_FIRST_BITS)
+    return [factor * each for each in accumulate(map(unzigzag, source.rice(count - 1)), initial=first)]
 
 
 def order_for(after: int | None) -> int:

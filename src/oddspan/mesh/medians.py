@@ -77,6 +77,8 @@ class MedianFlash(Struct, array_like=True):
     medians: list[SensorMedian] = []
     read_out: int | None = None
     """The last block that was taken by cable."""
+    first: int | None = None
+    """The block in which it first sampled."""
 
 
 class MedianKeeper:
@@ -123,12 +125,14 @@ class MedianKeeper:
 
     def _begin(self, blocks: RoundBlocks, version: int, is_whole: bool) -> None:
         """A round that it has missed costs that round's block. Time goes back only if rounds are replayed."""
-        medians = self._flash.medians
+        flash, medians = self._flash, self._flash.medians
         while medians and medians[-1].block > blocks.block:
             medians.pop()
-        if not is_whole and (not medians or medians[-1].block < blocks.before):
-            gap = MedianGap.NO_CLOCK if self._next else MedianGap.RESTARTED
-            self._keep(SensorMedian(blocks.before, version, gap=gap))
+        flash.first = blocks.block if flash.first is None else flash.first
+        for missed in () if is_whole else (min(flash.first, blocks.before), blocks.before):
+            if not medians or medians[-1].block < missed:
+                gap = MedianGap.NO_CLOCK if self._next else MedianGap.RESTARTED
+                self._keep(SensorMedian(missed, version, gap=gap))
         self._values, self._celsius = StepCounts(), StepCounts()
         self._versions = None if medians and medians[-1].block == blocks.block else (version, version)
 

@@ -1,0 +1,125 @@
+"""A wired gateway's medians."""
+
+import asyncio
+import time
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from harness.medians import FOUR_HOURS_S, Truth, rows_in, standing, weather
+from harness.processes import until
+from harness.sites import random_site
+from harness.wired_example import LINES, cluster, start_gateway, start_stations  # noqa: F401
+from oddspan import Results, gateway
+from oddspan.medians.wired import FILE, GatewayMedians, TakenRound
+from oddspan.net.config import load_cluster
+from oddspan.protocol.messages import StationToGateway
+from oddspan.protocol.names import RoundName
+from oddspan.site.history import History
+from oddspan.site.load import load_site
+
+ROUND_S, ROUNDS, CLOCK = 120, 300, 7
+TIMES_S = [1_700_000_000 + ROUND_S * tick for tick in range(ROUNDS)]
+
+
+class Rig:
+    """A `Port` without sockets. Its leader has saved each round before the next, at `TIMES_S`."""
+
+    def __init__(self, folder):
+        self.folder, self.now_s, self.batches, self.port = folder, 100.0, [], None
+        self.values, self.celsius = weather(8, TIMES_S)
+        self.truth = Truth(self.values.tolist(), self.celsius.tolist(), TIMES_S)
+
+    def restart(self):
+        self.stop()
+        self.port = gateway.Port(self.folder / "cluster.toml")
+        self.port._uplink = SimpleNamespace(send=lambda report: self.batches.extend(report.medians))
+
+    def stop(self):
+        if self.port:
+            self.port._medians.close()
+
+    def reply(self, tick):
+        saved = (RoundName(CLOCK, tick - 1), 1000 * TIMES_S[tick - 1]) if tick else None
+        receipts = [each.digest for each in self.batches]
+        fields = {"clock_id": CLOCK, "leads": True, "log": "log", "saved": saved, "archived": receipts}
+        self.port._receive("a", StationToGateway(3, clock=100 * ROUND_S * tick, **fields))
+
+    def play(self, ticks):
+        for tick in ticks:
+            self.now_s = 100.0 + ROUND_S * tick
+            self.reply(tick)
+            assert asyncio.run(anext(self.port.rounds())) == tick
+            readings, warmth = (
+                {f"S{s}": v for s, v in enumerate(x[tick])} for x in (self.values, self.celsius)
+            )
+            for _ in range(2):
+                self.port.tell(self.port.answer(tick, readings, temperatures=warmth))
+
+    def rows(self):
+        def all_blocks():
+            self.reply(ROUNDS)
+            self.port._repeat()
+            rows = standing(rows_in(self.batches)).values()
+            return sum(row.rank for row in rows) == readings and rows
+
+        readings = np.isfinite(self.values).sum() + np.isfinite(self.values + self.celsius).sum()
+        return until(all_blocks)
+
+
+@pytest.fixture
+def rig(tmp_path, monkeypatch):
+    random_site(tmp_path / "site", "star", 8, round_seconds=ROUND_S)
+    stations = ", ".join(f'{{name = "{name}", address = "127.0.0.1:{ord(name)}"}}' for name in "abc")
+    (tmp_path / "cluster.toml").write_text(
+        f'site = "site"\ndata = "data"\ngateways = 1\nstations = [{stations}]'
+    )
+    rig = Rig(tmp_path)
+    monkeypatch.setattr(gateway, "steady_s", lambda: rig.now_s)
+    rig.restart()
+    yield rig
+    rig.stop()
+
+
+def test_medians_go_by_the_stations_times_and_outlast_restarts(rig):
+    for ticks in range(50), range(50, 170), range(170, ROUNDS):
+        rig.restart()
+        rig.play(ticks)
+    rows = rig.rows()
+    assert len(rows) == 8 * len(rig.truth.rounds)
+    for row in rows:
+        rig.truth.check(row, 1)
+
+
+def test_a_file_that_cannot_be_written_stops_no_round_and_loses_no_reading(rig, caplog):
+    (path := rig.folder / "data" / "gateway_0" / FILE).mkdir(parents=True)
+    rig.play(range(150))
+    until(lambda: "the readings for medians wait in memory" in caplog.text)
+    path.rmdir()
+    rig.play(range(150, ROUNDS))
+    for row in rig.rows():
+        rig.truth.check(row, 1)
+
+
+def test_a_damaged_file_is_set_aside(rig):
+    (folder := rig.folder / "data" / "gateway_0").mkdir(parents=True, exist_ok=True)
+    (folder / FILE).write_bytes(b"no database" * 100)
+    rig.play(range(ROUNDS))
+    assert rig.rows()
+    assert (folder / "medians.damaged").exists()
+
+
+def test_the_example_gateway_delivers_the_block_in_which_it_was_stopped(processes, cluster):  # noqa: F811
+    url, files = start_stations(processes, cluster), load_cluster(cluster)
+    history = History.begin(load_site(files.site, need_readings=False, live=True))
+    began_ms, earlier = 1000 * int(time.time() - 2 * FOUR_HOURS_S), GatewayMedians(files.folder("gateway_0"))
+    values, celsius = np.array([601.2, 599.9]), np.array([11.5, np.nan])
+    earlier.take(
+        TakenRound(RoundName(1, 0), began_ms, history.site, history.digests[0], np.arange(2), values, celsius)
+    )
+    earlier.close()
+    start_gateway(processes, cluster, LINES)
+    processes.rounds(url, at_least=1)
+    rows = until(lambda: Results(url).archive().sort("time", "sensor").rows()[:2])
+    assert [(name, *cells) for name, _, *cells in rows] == [("H1", 601.2, 11.5), ("H2", 599.9, None)]
