@@ -10,7 +10,7 @@ route:
   group_interval: 1m
   repeat_interval: 1h
   routes:
-    - matchers: ['alertname = "OddspanAlarm"', 'kind =~ "outlier|limit"']
+    - matchers: ['alertname = "OddspanAlarm"', 'kind =~ "outlier|limit|drift"']
       receiver: pager
     - matchers: ['alertname = "OddspanNotSaving"']
       receiver: pager

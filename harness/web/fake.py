@@ -368,9 +368,6 @@ class FakeBackend:
     def set_wants(self, wants):
         self.wants = wants
 
-    def set_holds(self, holds):
-        self.holds = holds
-
     def set_fit(self, fit):
         self.fit = fit
 

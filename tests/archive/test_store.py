@@ -9,7 +9,7 @@ import pytest
 import oddspan
 from harness.archives import FIRST_BLOCK, long_table, save_medians, standing, unruly_batches, write_store
 from harness.web.fake import FakeBackend, Log, served
-from harness.web.helpers import eventually, small_site
+from harness.web.helpers import small_site
 from oddspan.archive import store
 from oddspan.archive.notes import FILE
 from oddspan.archive.store import EVER, ArchiveStore
@@ -111,16 +111,3 @@ def test_a_folder_gives_the_whole_archive_and_is_left_as_it_was(tmp_path, site, 
     before = [path.read_bytes() for path in folder.glob(f"{FILE}*")]
     assert oddspan.Results(folder).archive().rows() == long_table(batches)
     assert [path.read_bytes() for path in folder.glob(f"{FILE}*")] == before
-
-
-def test_a_station_tells_which_rows_are_saved(tmp_path, site):
-    sensors, blocks = np.array([140, 3, 77]), range(FIRST_BLOCK, FIRST_BLOCK + 45)
-    with served(site, tmp_path) as cluster:
-        holds = eventually(lambda: getattr(cluster.backends[0], "holds", None))
-        assert not holds(sensors, blocks).result().any()
-        save_medians(cluster, batches := unruly_batches(4, SENSORS, 60, 8))
-        oddspan.Results(cluster.urls[0]).archive("S0")
-        saved = standing(batches)
-        assert holds(sensors, blocks).result().tolist() == [
-            [(s, b) in saved for b in blocks] for s in sensors
-        ]

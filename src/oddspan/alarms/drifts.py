@@ -3,9 +3,13 @@
 These classes are stored: add fields at the end, with defaults.
 """
 
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
 from msgspec import Struct
+
+DAY_MS: Final = 86_400_000
+SHOWN_DRIFTS: Final = 200
+"""An alarm keeps the figures of so many of its sensors, as each of its events repeats them."""
 
 
 class StoredDrift(NamedTuple):
@@ -19,9 +23,17 @@ class StoredDrift(NamedTuple):
     expected: float
     """That day's raw median, and what the line gave for it."""
     allowed: float
+    celsius: float | None
+    """That day's, unless the line goes by no temperature."""
+    per_kelvin: float
+
+    @property
+    def excess(self) -> float:
+        """In multiples of `drift`."""
+        return abs(self.value - self.expected) / (self.allowed or 1)
 
 
-class DriftCheck(Struct, frozen=True, array_like=True, tag="drift"):
+class DriftCheck(Struct, frozen=True, array_like=True, tag=60):
     """What the drift rule has found in the medians of the first so many `notes`, before the day `today`."""
 
     notes: int
@@ -29,3 +41,4 @@ class DriftCheck(Struct, frozen=True, array_like=True, tag="drift"):
     first_day: int
     """Weeks are counted from this day, which is the archive's first."""
     drifts: list[StoredDrift]
+    """The furthest first."""

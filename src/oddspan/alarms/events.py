@@ -8,6 +8,7 @@ from typing import Final, Literal, NamedTuple
 
 from msgspec import Struct
 
+from oddspan.alarms.drifts import StoredDrift
 from oddspan.api.models import ActionKind, AlarmKind, AlarmState, ChangeKind, UnsavedKind, WorksKind
 from oddspan.detect.limits import LimitName
 from oddspan.log.decision import Ranges
@@ -146,6 +147,8 @@ class StoredAlarm(Struct, frozen=True, array_like=True, omit_defaults=True):
     """The sensor that was furthest beyond a limit at its last raising, if that is not the rise's `shown`."""
     disproved: bool = False
     """A fuller verdict has overruled the listings that last raised it."""
+    drifts: tuple[StoredDrift, ...] = ()
+    """The furthest first."""
 
     @property
     def id(self) -> str:

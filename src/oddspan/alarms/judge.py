@@ -12,6 +12,7 @@ import msgspec
 from msgspec import Struct, field
 from msgspec.structs import replace
 
+from oddspan.alarms.drifts import DriftCheck
 from oddspan.alarms.events import Rise, Shelf, StoredAction, StoredAlarm, StoredEvent
 from oddspan.alarms.findings import ActionOutcome, Finding, LogPosition, Paged, Started, WorksEvent, decoded
 from oddspan.alarms.notes import Act, Action, ClockNote, EndWorks, Pin, PlanWorks
@@ -30,7 +31,7 @@ from oddspan.site.model import Site
 
 _WORKS_CHANGES: Final[dict[type, WorksKind]] = {PlanWorks: "works_planned", EndWorks: "works_ended"}
 _LOST: Final = "a restore has lost the revision that named its sensors; they may still be damaged"
-_Content = Action | ClockNote | Paged | Started
+_Content = Action | ClockNote | DriftCheck | Paged | Started
 _NOTE: Final[msgspec.msgpack.Decoder[_Content]] = msgspec.msgpack.Decoder(_Content)
 
 
@@ -156,6 +157,8 @@ class AlarmJudge:
         elif isinstance(content, ClockNote):
             self._schedule.lag_ms = content.lag_ms
             finding = Finding(self._panel.take_time(content.now_ms, note.number))
+        elif isinstance(content, DriftCheck):
+            finding = Finding(self._panel.take_drifts(content, self._latest_site, self._finder()))
         elif isinstance(content, Paged):
             finding = self._take_paged(content)
         elif isinstance(content, Started):

@@ -10,13 +10,15 @@ from typing import Final
 from msgspec import Struct, field
 from msgspec.structs import replace
 
-from oddspan.alarms.events import AlarmId, Rise, Shelf, StoredAction, StoredAlarm, StoredEvent
+from oddspan.alarms.absences import absence_severity
+from oddspan.alarms.drifts import DAY_MS, SHOWN_DRIFTS, DriftCheck
+from oddspan.alarms.events import GROUP, AlarmId, Rise, Shelf, StoredAction, StoredAlarm, StoredEvent
 from oddspan.alarms.latch import LogPlace, OperatorState, Seen
 from oddspan.alarms.notes import Act
 from oddspan.alarms.rules import LATCHED, Step, Tracker
 from oddspan.alarms.stretches import common, union, without
 from oddspan.api.models import ChangeKind
-from oddspan.log.decision import Decision, Ranges
+from oddspan.log.decision import Decision, Ranges, ranges
 from oddspan.site.model import Site
 
 ENDED_ALARMS: Final = 1024
@@ -152,6 +154,18 @@ class Panel(Struct, omit_defaults=True):
         )
         self.paged |= {str(rise.alarm): rise.alarm.raised for rise in step.raised}
         return self._events_of(step)
+
+    def take_drifts(self, check: DriftCheck, site: Site, find: Find) -> list[StoredEvent]:
+        """The sensors of one day share an alarm, which is dated by that day's end."""
+        events = []
+        for day in sorted({each.day for each in check.drifts}):
+            drifts, time_ms = [each for each in check.drifts if each.day == day], (day + 1) * DAY_MS
+            name = AlarmId("drift", GROUP, self._round).unused(find)
+            sensors, severity = ranges(each.sensor for each in drifts), absence_severity(len(drifts))
+            rise = Rise(name, sensors, None, severity, revision=drifts[0].revision, time_ms=time_ms)
+            self.tracker.adopt(alarm := StoredAlarm(rise, severity, drifts=(*drifts[:SHOWN_DRIFTS],)), site)
+            events.append(replace(self._record("raised", alarm), time_ms=time_ms))
+        return events
 
     def adopt(self, rise: Rise, site: Site) -> list[StoredEvent]:
         """Raises an alarm that the saved rounds did not, for those of its sensors that have none."""
@@ -306,6 +320,8 @@ class Panel(Struct, omit_defaults=True):
         rise = alarm.last_rise
         if rise.excursion:
             return f"{_who(rise.sensors, site)} beyond a limit of {rise.excursion.channel}"
+        if rise.alarm.kind == "drift":
+            return f"{_who(rise.sensors, site)} drifting"
         absence = _ABSENCES[rise.alarm.kind]
         if wanting := self.tracker.wanting().get(rise.alarm) if alarm.cleared is None else rise.sensors:
             return f"{_who(wanting, site)} {absence}"

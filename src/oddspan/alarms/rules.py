@@ -45,6 +45,7 @@ from oddspan.site.load import Site
 LATCHED: Final[dict[AlarmKind, str]] = {
     "outlier": "no longer listed as an outlier",
     "limit": "no longer beyond a limit",
+    "drift": "a drift holds until it is reset",
 }
 """The kinds that only a reset ends, and what is said of each once its condition has gone."""
 
@@ -174,12 +175,13 @@ class Tracker(Struct, omit_defaults=True):
         del self.latches[str(alarm)]
         if alarm.kind == "limit":
             self.limits.drop(alarm)
-        else:
+        elif alarm.kind == "outlier":
             self.outliers.drop(alarm, self._newest)
 
     def rearm(self, alarm: AlarmId) -> None:
         """The next listings of its sensors are new spells."""
-        (self.limits if alarm.kind == "limit" else self.outliers).rearm(alarm)
+        if alarm.kind != "drift":
+            (self.limits if alarm.kind == "limit" else self.outliers).rearm(alarm)
 
     def doubt_absences(self, missed_rounds: int, site: Site) -> None:
         """The sensors that could have left their shared alarms in so many rounds leave them."""
@@ -331,6 +333,8 @@ class Tracker(Struct, omit_defaults=True):
         self.latches[alarm.id] = Latch(listed, alarm.resettable, alarm.announced or alarm.resettable)
         if name.kind == "limit":
             self.limits.adopt(alarm, own)
+        elif name.kind == "drift":
+            self.latches[alarm.id] = Latch(listed, settled=True, announced=True)
         else:
             self._adopt_outlier(alarm, site, latch or self.latches[alarm.id])
 

@@ -1,14 +1,10 @@
 """The seam between a station and its HTTP interface."""
 
 from collections.abc import Callable, Sequence
-from concurrent.futures import Future
 from dataclasses import dataclass, field
 from datetime import datetime
 from pathlib import Path
 from typing import NamedTuple, Protocol
-
-import numpy as np
-from numpy.typing import NDArray
 
 from oddspan.api.holdings import Holding
 from oddspan.api.models import Status
@@ -20,9 +16,6 @@ from oddspan.protocol.wire import Fetched, Wants
 from oddspan.site.files import SiteFiles
 from oddspan.site.history import History, SiteRevision
 from oddspan.site.load import Site
-
-Holds = Callable[[NDArray[np.int64], range], Future[NDArray[np.bool_] | None]]
-"""As `StationArchive.holds`."""
 
 
 class Unavailable(Exception):
@@ -175,9 +168,6 @@ class Backend(Protocol):
 
     def set_wants(self, wants: dict[int, Wants]) -> None:
         """What each gateway should fetch."""
-
-    def set_holds(self, holds: Holds) -> None:
-        """How to find out which medians are saved."""
 
     def set_fit(self, fit: bool) -> None:
         """Whether the web could do its share of a leader's job. If not, the station gives way."""

@@ -16,6 +16,7 @@ def criteria_in(revision: Revision, counts: Mapping[str, int] | None) -> dict[st
             each.threshold is not None,
             len(each.limits) > len(dead := revision.dead_limits.get(each.name, ())),
             tuple(dead),
+            each.name in revision.drift,
         )
         for each in revision.channels
     }

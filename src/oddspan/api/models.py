@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 from typing import Literal
 
 RoundStatus = Literal["complete", "partial", "incomplete", "refused"]
-AlarmKind = Literal["outlier", "limit", "unreached", "no_reading", "low_battery", "stuck"]
+AlarmKind = Literal["outlier", "limit", "unreached", "no_reading", "low_battery", "stuck", "drift"]
 LimitName = Literal["low_low", "low", "high", "high_high"]
 Back = Literal["back", "not back", "unknown"]
 AlarmState = Literal["new", "standing", "returned", "shelved", "closed"]
@@ -247,7 +247,7 @@ class Revision:
     due readings. `dead_limits` has the limits that lie outside their channel's range.
     `value_ranges` has each channel's range less the median of its sensors' zeros, or null without one.
     `learning` are those whose period is open under it, and it has changed the baselines of `rebased`.
-    In what 0.4.0 wrote, these three are empty.
+    In what 0.4.0 wrote, these three are empty. `drift` has that setting in words, for each channel with one.
     """
 
     revision: int
@@ -268,6 +268,7 @@ class Revision:
     value_ranges: dict[str, tuple[float, float] | None] = field(default_factory=dict)
     learning: list[tuple[int, int]] = field(default_factory=list)
     rebased: list[tuple[int, int]] = field(default_factory=list)
+    drift: dict[str, str] = field(default_factory=dict)
 
 
 @dataclass(frozen=True)
@@ -455,6 +456,24 @@ class BeyondNow:
 
 
 @dataclass(frozen=True)
+class SensorDrift:
+    """A sensor's raw median on a `day`, which lay over `allowed` from what its past made `expected`.
+
+    That is by a line which rises `per_kelvin`, at that day's `temperature`.
+    """
+
+    sensor: str
+    channel: str
+    unit: str
+    day: str
+    value: float
+    expected: float
+    allowed: float
+    temperature: float | None
+    per_kelvin: float
+
+
+@dataclass(frozen=True)
 class Escalation:
     """An alarm was raised again, because its reading had left its deadband, or it had failed again."""
 
@@ -497,6 +516,7 @@ class Alarm:
     that is still so, or, once the alarm has cleared, those that raised it. `raised_for` counts the latter.
 
     A `limit` alarm has a `channel`, all `sensors` that have raised it, and what they were `beyond`.
+    A `drift` alarm has the `drifts` of its furthest 200 sensors, and their `channel` if they share one.
 
     `severity` counts from 1, and `escalated` tells when it last rose. `acknowledged` is the first
     acknowledgement since then, and `shelved` is the shelving that holds the alarm now. `actions` has the last
@@ -546,6 +566,7 @@ class Alarm:
     disproved: bool = False
     back: Back | None = None
     back_reason: str | None = None
+    drifts: list[SensorDrift] = field(default_factory=list)
 
 
 @dataclass(frozen=True)
@@ -622,6 +643,7 @@ class Change:
     places: list[Place] = field(default_factory=list, kw_only=True)
     works: Period | None = field(default=None, kw_only=True)
     same_as: str | None = field(default=None, kw_only=True)
+    drifts: list[SensorDrift] = field(default_factory=list, kw_only=True)
 
 
 @dataclass(frozen=True)

@@ -44,6 +44,7 @@ class RevisionViews:
             slow=site.slow,
             dead_limits=site.dead_limits,
             value_ranges=site.value_ranges,
+            drift=site.drift,
             operator=revision.operator,
             ended_alarms=None if ended is None else [*shown],
             ended_count=None if ended is None else len(ended),

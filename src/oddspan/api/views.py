@@ -233,6 +233,15 @@ class Views:
         }
 
     @cached_property
+    def drift(self) -> dict[str, str]:
+        return {
+            each.name: f"{drift.as_written} {'' if drift.is_share else each.unit}".strip()
+            + f" for {drift.days} days"
+            for each in self._site.channels
+            if (drift := each.drift)
+        }
+
+    @cached_property
     def value_ranges(self) -> dict[str, tuple[float, float] | None]:
         return alarming.value_ranges(self._site)
 

@@ -29,7 +29,10 @@ def medians_id(batch: MedianBatch) -> str:
 
 
 def medians_body(batch: MedianBatch) -> bytes:
-    columns = {name: [row[at] for row in batch.rows] for at, name in enumerate(MedianRow._fields)}
+    return columns_body({name: [row[at] for row in batch.rows] for at, name in enumerate(MedianRow._fields)})
+
+
+def columns_body(columns: dict[str, list[float | None]]) -> bytes:
     return msgpack.encode(_Medians(zlib.compress(msgpack.encode(columns))))
 
 

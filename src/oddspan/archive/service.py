@@ -4,29 +4,37 @@ import asyncio
 import logging
 import sqlite3
 import time
-from collections.abc import Callable
-from concurrent.futures import Future
+from collections.abc import Awaitable, Callable
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Final, TypeVar
 
-import numpy as np
-from numpy.typing import NDArray
+from msgspec import msgpack
 
+from oddspan.alarms.drifts import DriftCheck
+from oddspan.alarms.events import StoredAlarm
+from oddspan.alarms.reading import first_rounds
 from oddspan.api.backend import Backend, Unavailable
+from oddspan.api.times import Times
 from oddspan.api.watch import StatusWatch
-from oddspan.archive.notes import FILE, MEDIANS
+from oddspan.archive.notes import FILE, MEDIANS, check_id
+from oddspan.history.index import AlarmIndex
 from oddspan.log.database import StoreError
+from oddspan.log.decision import revision_of
 from oddspan.runtime.threads import Threads
 from oddspan.runtime.trouble import Trouble, failed_write, lacks_room
+from oddspan.site.model import Site
 
 if TYPE_CHECKING:
+    from oddspan.archive.drift import DriftRule
     from oddspan.archive.store import ArchiveStore
 
 T = TypeVar("T")
+AskAlarms = Callable[[Callable[[AlarmIndex], list[StoredAlarm]]], Awaitable[list[StoredAlarm]]]
 log = logging.getLogger(__name__)
 
 PATIENCE_S: Final = 5.0
+SAVE_TIMEOUT_S: Final = 10.0
 RETRY_S: Final = 60.0
 """After a write has failed."""
 
@@ -36,6 +44,7 @@ class StationArchive:
         self._backend, self._watch, self._path = backend, watch, folder / FILE
         self._thread = Threads("archive")
         self._archive: ArchiveStore | None = None
+        self._rule: DriftRule | None = None
         self._notes = 0
         """How many it has read, or has found to hold no medians."""
         self._write_s = 0.0
@@ -50,34 +59,14 @@ class StationArchive:
                 raise Unavailable(f"the archive has read {self._notes:,} of {notes:,} notes so far")
         return found[0]
 
-    def holds(self, sensors: NDArray[np.int64], blocks: range) -> Future[NDArray[np.bool_] | None]:
-        """By sensor and block, whether it has a row. None while it is behind the log. For any thread."""
-
-        def held(archive: "ArchiveStore") -> NDArray[np.bool_]:
-            rows, order = archive.rows(sensors, blocks), np.argsort(sensors)
-            found = np.zeros((len(sensors), len(blocks)), bool)
-            places = order[np.searchsorted(sensors, rows["sensor"], sorter=order)]
-            found[places, rows["block"].to_numpy() - blocks.start] = True
-            return found
-
-        def look() -> NDArray[np.bool_] | None:
-            if not self._watch.serving:
-                return None
-            if self._is_empty():
-                return np.zeros((len(sensors), len(blocks)), bool)
-            return next(iter(self._work(self._watch.status.notes, held)), None)
-
-        return self._thread.submit(look)
-
-    async def run(self, may_begin: Callable[[], bool]) -> None:
+    async def run(self, may_begin: Callable[[], bool], ask_alarms: AskAlarms, times: Times) -> None:
         """After a restore this is long work, which waits for `may_begin` so that the alarms come first."""
         watch, trouble = self._watch, Trouble("the archive follows the log again")
-        self._backend.set_holds(self.holds)
         try:
             while True:
                 try:
                     if watch.serving and may_begin() and not await self._on_thread(self._is_empty):
-                        await self.ask(lambda _: None)
+                        await self._check_drift(ask_alarms, times)
                     trouble.end()
                 except (StoreError, Unavailable, TimeoutError):
                     pass  # The log's own troubles are reported, and repaired, by its replica node.
@@ -86,6 +75,37 @@ class StationArchive:
                 await asyncio.sleep(watch.TICK_S)
         finally:
             await self._on_thread(self._close)
+
+    async def _check_drift(self, ask_alarms: AskAlarms, times: Times) -> None:
+        """Every station does, so that none depends on another. The alarms must have met the last check."""
+        from oddspan.archive.drift import DriftEnd, DriftRule, due_days
+
+        backend, rounds = self._backend, self._watch.rounds
+
+        def due(store: "ArchiveStore") -> tuple[str, Site, range] | None:
+            if not (rounds and backend.site.judges_drift):
+                return None
+            (last,) = first_rounds(backend, range(rounds - 1, rounds))
+            site = backend.history().sites[revision_of(last.body)]
+            days = due_days(store, site, times.ms_of([last])[0])
+            return None if days is None else (check_id(store.read.check), site, days)
+
+        if not ((found := await self.ask(due)) and self._watch.status.saving):
+            return
+        alarms = await ask_alarms(AlarmIndex.drift_alarms)
+
+        def check(store: "ArchiveStore") -> DriftCheck | None:
+            if not ((now := due(store)) and now[0] == found[0]):
+                return None
+            if not (self._rule and self._rule.store is store):
+                self._rule = DriftRule(store)
+            ends = ((each.last_rise.sensors, each.cleared) for each in alarms)
+            resets = [DriftEnd(own, None if end is None else times.ms_of_round(end)) for own, end in ends]
+            return self._rule.check(now[2], now[1], resets)
+
+        if made := await self.ask(check):
+            async with asyncio.timeout(SAVE_TIMEOUT_S):
+                await backend.submit_as(found[0], msgpack.encode(made))
 
     async def _on_thread(self, work: Callable[[], T]) -> T:
         return await asyncio.get_running_loop().run_in_executor(self._thread, work)

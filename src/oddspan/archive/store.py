@@ -40,7 +40,9 @@ ROW: Final = pl.Schema(
     | {"revision": pl.Int32, "gap": pl.Int8, "rank": pl.Int32}
 )
 _NOTES_AT_ONCE: Final = 64
-_VERSION: Final = 1
+_UNCHECKED_NOTES: Final = 20_000
+"""Where no channel has `drift`, no check ever takes them off the list."""
+_VERSION: Final = 2
 _SCHEMA: Final = f"""
 BEGIN;
 CREATE TABLE tiles (span INTEGER, band INTEGER, checksum INTEGER, body BLOB, UNIQUE (span, band));
@@ -51,11 +53,12 @@ COMMIT;
 
 
 class MedianNote(NamedTuple):
-    """A note of medians, with its first and last block."""
+    """A note of medians, with its first and last block, and its latest revision."""
 
     note: int
     first: int
     last: int
+    revision: int
 
 
 class NotesRead(Struct):
@@ -105,7 +108,9 @@ class ArchiveStore:
                 blocks = rows["block"].to_numpy()
                 self._unfiled.append(rows)
                 read.spans.update(np.unique(blocks // SPAN_BLOCKS).tolist())
-                read.unchecked.append(MedianNote(note.number, int(blocks.min()), int(blocks.max())))
+                ends = blocks.min(), blocks.max(), rows["revision"].to_numpy().max()
+                read.unchecked.append(MedianNote(note.number, *map(int, ends)))
+                del read.unchecked[:-_UNCHECKED_NOTES]
             elif check := check_in(note):
                 read.check = check
                 read.unchecked = [each for each in read.unchecked if each.note >= check.notes]

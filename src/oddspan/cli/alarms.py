@@ -67,7 +67,8 @@ def _those_back(alarms: list["Alarm"], or_unknown: bool) -> list["Alarm"]:
 
 
 def _named(alarms: list["Alarm"], names: list[str]) -> list["Alarm"]:
-    known = {name: alarm for alarm in alarms for name in (_title(alarm), alarm.id)}
+    known = {each.sensors.names[0]: each for each in alarms if each.drifts and each.sensors.count == 1}
+    known |= {name: alarm for alarm in alarms for name in (_title(alarm), alarm.id)}
     if unknown := [name for name in names if name not in known]:
         raise UserError(
             f"no alarm of {', '.join(unknown)} can be reset now; without names, this lists all that can"
@@ -83,6 +84,9 @@ def _line(alarm: "Alarm") -> str:
     title, values = _title(alarm), alarm.values
     if alarm.beyond and alarm.beyond.furthest:
         title += f" ({alarm.beyond.furthest.sensor}, of {alarm.sensors.count:,} in {alarm.channel})"
+    for drift in alarm.drifts[:1]:
+        title += f" ({drift.sensor}, of {alarm.sensors.count:,}): {drift.value:.12g} {drift.unit}".rstrip()
+        title += f" on {drift.day}, where its past gives {drift.expected:.12g}"
     if values is None:
         return title
 

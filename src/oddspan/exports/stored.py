@@ -32,7 +32,7 @@ from oddspan.history.review import Review
 from oddspan.history.views import AlarmViews
 from oddspan.legacy.convert import LogConversion
 from oddspan.log.database import StoreError
-from oddspan.log.decision import time_of
+from oddspan.log.decision import revision_of, time_of
 from oddspan.log.fetches import HISTORY, SNAPSHOT, histories_of
 from oddspan.log.late import LATE
 from oddspan.log.reader import StoreReader
@@ -204,6 +204,19 @@ class StoreSource:
 
         with self._reading():
             yield from answer(self._medians, query)
+
+    def awaits_drift_check(self) -> bool:
+        """Whether its station has yet to save one."""
+        with self._reading():
+            if not (self.site.judges_drift and self._reader.notes_named(MEDIANS)):
+                return False
+            from oddspan.archive.drift import due_days
+            from oddspan.archive.store import FolderArchive
+
+            (last,) = self._reader.rounds(self.saved() - 1, 1)
+            site, (now_ms,) = self._history.sites[revision_of(last.body)], self._times.ms_of([last])
+            with closing(FolderArchive(self._reader)) as store:
+                return bool(due_days(store, site, now_ms))
 
     def write_archive(self, folder: Path) -> None:
         """Among the files of a run."""

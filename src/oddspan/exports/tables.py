@@ -203,7 +203,7 @@ def _latest(of: Alarm | Change) -> Row:
 
 def _beyond(of: Alarm | Change) -> Row:
     if of.beyond is None:
-        return None, None
+        return None, of.drifts[0].sensor if of.drifts else None
     return " ".join(of.beyond.sensors), of.beyond.furthest.sensor if of.beyond.furthest else None
 
 
@@ -213,6 +213,11 @@ def _subject(of: Alarm | Change) -> Row:
     reading = shown.value if shown else None, of.reading.distance if of.reading else None
     threshold = of.settings.threshold if of.settings and of.reading else None
     settings = of.settings.unit if of.settings else None, threshold
+    for drift in of.drifts[:1]:
+        reading, settings = (
+            (drift.value, round(abs(drift.value - drift.expected), 11)),
+            (drift.unit, drift.allowed),
+        )
     return of.kind, of.severity, of.sensors.count, sensor, of.channel, *reading, *settings, of.reason
 
 

@@ -181,6 +181,11 @@ class Episodes:
         query = "SELECT body FROM alarms WHERE state < 4 ORDER BY raised, id"
         return [_ALARM.decode(body) for (body,) in self._db.execute(query)]
 
+    def drift_alarms(self) -> list[StoredAlarm]:
+        """The active ones, and those that were reset."""
+        rows = self._db.execute("SELECT body FROM alarms WHERE id > 'drift-' AND id < 'drift.'")
+        return [alarm for (body,) in rows if not (alarm := _ALARM.decode(body)).replaced]
+
     def last_ended(self, limit: int) -> list[StoredAlarm]:
         query = "SELECT body FROM alarms WHERE cleared NOT NULL ORDER BY cleared DESC, id LIMIT ?"
         return [_ALARM.decode(body) for (body,) in self._db.execute(query, (limit,))][::-1]

@@ -42,7 +42,9 @@ class Review:
 
         def answered(alarm: Alarm, episode: Episode) -> Alarm:
             values = alarm.values
-            if alarm.kind == "limit":
+            if alarm.kind == "drift":
+                answer = back.DRIFTED
+            elif alarm.kind == "limit":
                 answer = back.of_limit(values, alarm.sensors.count, self._revised(views, episode))
             else:
                 assert values and alarm.place

@@ -1,6 +1,7 @@
 """Alarms and their events, in names, units and times."""
 
 import heapq
+import math
 from collections.abc import Iterable
 from dataclasses import replace
 from datetime import UTC, datetime
@@ -8,6 +9,7 @@ from itertools import islice
 from typing import Final, Literal, TypedDict
 
 from oddspan.alarms.absences import absence_severity
+from oddspan.alarms.drifts import DAY_MS, StoredDrift
 from oddspan.alarms.events import Rise, StoredAction, StoredAlarm, StoredSample
 from oddspan.alarms.judge import ChargeReport, Planned
 from oddspan.alarms.limits import Incident
@@ -18,7 +20,7 @@ from oddspan.alarms.stretches import is_among, overlay, union
 from oddspan.alarms.works import works_name
 from oddspan.api import models
 from oddspan.api.fetched import PastValue
-from oddspan.api.times import unix_ms
+from oddspan.api.times import iso, unix_ms
 from oddspan.api.views import NAMED, VIEW_RANGES, Views
 from oddspan.history.episodes import (
     Episode,
@@ -49,6 +51,7 @@ class _Outcome(TypedDict):
     late: bool
     disproved: bool
     beyond: models.Excursion | None
+    drifts: list[models.SensorDrift]
 
 
 class AlarmViews(Views):
@@ -69,7 +72,7 @@ class AlarmViews(Views):
             cleared=None if alarm.cleared is None else self._when(alarm.cleared, _reset_ms(episode)),
             sensors=views._set(episode.sensors, ALARM_RANGES),
             place=views.places([origin.alarm.sensor])[0] if reading else None,
-            channel=_channel(origin, settings),
+            channel=self._channel(origin, settings),
             reading=reading,
             severity=alarm.severity,
             escalated=self._escalation(*alarm.escalation) if alarm.escalation else None,
@@ -101,7 +104,7 @@ class AlarmViews(Views):
             severity=event.alarm.severity,
             escalated=event.rise.escalated,
             sensors=self.under(rise.revision)._set(rise.sensors, ALARM_RANGES),
-            channel=_channel(rise, settings),
+            channel=self._channel(rise, settings),
             reading=reading,
             action=self._action(deed) if deed and event.change != "cleared" else None,
             settings=settings,
@@ -151,6 +154,23 @@ class AlarmViews(Views):
             late=alarm.origin.late or alarm.last_rise.late,
             disproved=alarm.disproved,
             beyond=self._excursion(alarm),
+            drifts=[*map(self._drift, alarm.drifts)],
+        )
+
+    def _drift(self, drift: StoredDrift) -> models.SensorDrift:
+        site = self.under(drift.revision)._site
+        channel, day = site.channels[site.channels_of([drift.sensor])[0]], iso(drift.day * DAY_MS)[:10]
+        digits = 1 - math.floor(math.log10(channel.resolution))
+        return models.SensorDrift(
+            sensor=site.names[drift.sensor],
+            channel=channel.name,
+            unit=channel.unit,
+            day=day,
+            value=round(drift.value, digits),
+            expected=round(drift.expected, digits),
+            allowed=round(drift.allowed, digits),
+            temperature=drift.celsius and round(drift.celsius, 2),
+            per_kelvin=round(drift.per_kelvin, digits + 2),
         )
 
     def _excursion(self, alarm: StoredAlarm) -> models.Excursion | None:
@@ -368,11 +388,13 @@ class AlarmViews(Views):
         signed = self._signature(deed).time, deed.operator, deed.comment
         return models.Action(deed.change, max(deed.round, 0), *signed, until_round, until)
 
-
-def _channel(rise: Rise, settings: models.ChannelInfo | None) -> str | None:
-    if rise.excursion:
-        return rise.excursion.channel
-    return settings.name if settings else None
+    def _channel(self, rise: Rise, settings: models.ChannelInfo | None) -> str | None:
+        if rise.excursion:
+            return rise.excursion.channel
+        if rise.alarm.kind == "drift":
+            names = {*self.under(rise.revision)._site.channel_names([*members(rise.sensors)]).tolist()}
+            return names.pop() if len(names) == 1 else None
+        return settings.name if settings else None
 
 
 def _shown(alarm: StoredAlarm) -> int:

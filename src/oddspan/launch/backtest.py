@@ -22,7 +22,9 @@ from msgspec import structs
 from oddspan.api.models import Event
 from oddspan.api.times import readings_ms, unix_ms
 from oddspan.api.trends import with_histograms
-from oddspan.archive.notes import medians_body, medians_id
+from oddspan.archive.drift import DriftEnd, DriftRule, due_days
+from oddspan.archive.notes import check_id, medians_body, medians_id
+from oddspan.archive.store import ArchiveStore
 from oddspan.errors import UserError
 from oddspan.exports.sources import write_run
 from oddspan.exports.stored import StoreSource
@@ -101,7 +103,7 @@ class _Log:
 
     def __init__(self, store: Store, history: History, medians: MedianBook) -> None:
         self._store, self._history, self._medians = store, history, medians
-        self._block: int | None = None
+        self._time_ms, self._drift = 0, DriftRule(ArchiveStore())
         self._identity = Identity.new(history.sites[0].fingerprint, ["backtest"], START_TIME)
         self._tip, self._unwritten = LogHead.origin(self._identity), list[LogRecord]()
         self._notes: dict[str, Note] = {}
@@ -127,7 +129,7 @@ class _Log:
             values, temperatures = site.values(sensors), site.temperatures(sensors)
             for number, steps, distance in _rows(site, judge, numbers):
                 raw, celsius = values(number), temperatures(number)
-                self._take_readings(site, number, raw, celsius)
+                is_new_block = self._take_readings(site, number, raw, celsius)
                 decision = structs.replace(
                     judge.decision(number, steps, distance, watched, explained=number in explained),
                     time_ms=readings_ms(site, number),
@@ -135,27 +137,42 @@ class _Log:
                 )
                 yield decision
                 self._entries[number] = self._append(self._tip.next_round(decision.encode()))
+                if is_new_block:
+                    self._check_drift(site)
                 if self._has_news() or number % WATCH_ROUNDS == 0:
                     watched = self.index.wanted().sensors
                 if len(self._unwritten) >= BLOCK_ROUNDS:
                     progress(self._write())
         self._archive()
+        self._check_drift(self._history.site)
         progress(self._write())
 
-    def _take_readings(self, site: Site, number: int, values: Floats, celsius: Floats) -> None:
+    def _take_readings(self, site: Site, number: int, values: Floats, celsius: Floats) -> bool:
+        """Returns whether they begin a block."""
         if (time_ms := readings_ms(site, number)) is None:
             time_ms = unix_ms(START_TIME) + number * round(1000 * site.round_seconds)
-        if self._block != (block := time_ms // BLOCK_MS):
-            self._block = block
+        before_ms, self._time_ms = self._time_ms, time_ms
+        if is_new_block := before_ms // BLOCK_MS != time_ms // BLOCK_MS:
             self._archive()
         digest = self._history.digests[site.revision]
         self._medians.take(time_ms, site, digest, np.arange(site.sensors), values, celsius, 0)
+        return is_new_block
 
     def _archive(self) -> None:
         """The block of the last round is over."""
         for batch in self._medians.new_batches(self._history, math.inf):
             if (note_id := medians_id(batch)) not in self._notes:
                 self._notes[note_id] = self._append(self._tip.next_note(note_id, medians_body(batch)))
+
+    def _check_drift(self, site: Site) -> None:
+        """Nobody resets an alarm here."""
+        if not site.judges_drift:
+            return
+        (store := self._drift.store).read_through(self, self._tip.notes)
+        if days := due_days(store, site, self._time_ms):
+            active = [DriftEnd(each.last_rise.sensors, None) for each in self.index.drift_alarms()]
+            check, note_id = self._drift.check(days, site, active), check_id(store.read.check)
+            self._notes[note_id] = self._append(self._tip.next_note(note_id, msgspec.msgpack.encode(check)))
 
     def _append(self, record: Record) -> Record:
         self._tip = self._tip.after([record])

@@ -1,6 +1,7 @@
 """`oddspan run`: a cluster in lockstep plays a site once, and what it saved and metered goes into files."""
 
 import shutil
+import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Final
@@ -72,6 +73,7 @@ def run_site(
         try:
             with launched(folder, site, cluster, START_TIME) as running:
                 parts = _await_end(running, rounds, progress)
+                _await_drift_check(running, site)
                 write_run(StationSource(running.cluster.stations[0].local_url, patience_s=STALLED_S), results)
             StoreSource(running.cluster.folder(STATIONS[0]), site).write_archive(results)
             summary = _write_figures(history, running.cluster, merge(parts), results)
@@ -131,6 +133,15 @@ def _await_end(running: Running, rounds: int, progress: Callable[[int], None]) -
             break
     reason = status.reason or "the hosts have ended" if status else "the first station is silent"
     raise UserError(f"the run is stuck after {saved} of {rounds} rounds: {reason}")
+
+
+def _await_drift_check(running: Running, site: Site) -> None:
+    until_s = time.monotonic() + STALLED_S
+    while StoreSource(running.cluster.folder(STATIONS[0]), site).awaits_drift_check():
+        require_alive(running.children, hosts_finish=True)
+        if time.monotonic() > until_s:
+            raise UserError("the run is stuck: its station has not checked the last medians for drift")
+        time.sleep(PROGRESS_S)
 
 
 def _write_figures(history: History, cluster: Cluster, whole: MeterTotals, out: Path) -> str:

@@ -6,7 +6,7 @@ from urllib.parse import quote
 
 from msgspec import Struct
 
-from oddspan.api.models import Alarm, Change
+from oddspan.api.models import Alarm, Change, SensorDrift
 
 Identity = frozenset[tuple[str, str]]
 
@@ -19,6 +19,7 @@ _CONDITIONS: Final = {
     "no_reading": "without a reading",
     "low_battery": "low on battery",
     "stuck": "stuck at one value",
+    "drift": "drifting",
 }
 
 
@@ -71,7 +72,7 @@ def alert_of(alarm: Alarm | Change, cluster: dict[str, str], dashboard: str) -> 
         "summary": f"{names} {'is' if sensors.count == 1 else 'are'} {condition}"
         if names
         else f"All are back after being {condition}",
-        "description": f"{shown.sensor} read {value} at {time}" if shown else None,
+        "description": f"{shown.sensor} read {value} at {time}" if shown else _furthest(alarm.drifts),
         "raised": time,
         "value": value,
         "place": "x {:g}, y {:g}, z {:g} m".format(*place.position) if place else None,
@@ -84,6 +85,11 @@ def alert_of(alarm: Alarm | Change, cluster: dict[str, str], dashboard: str) -> 
         "unsaved": "The stations cannot save, so it cannot be acknowledged yet" * isinstance(alarm, Change),
     }
     return Alert(_given(labels), _given(annotations))
+
+
+def _furthest(drifts: list[SensorDrift]) -> str | None:
+    words = "{0.sensor} read {0.value:.12g} {0.unit} on {0.day}, where its past gives {0.expected:.12g}"
+    return words.format(drifts[0]) if drifts else None
 
 
 def outcome_of(alarm: Alarm) -> str:

@@ -61,7 +61,7 @@ class Case:
 
     @property
     def about_readings(self) -> bool:
-        return self.worst.kind in ("outlier", "limit")
+        return self.worst.kind in ("outlier", "limit", "drift")
 
     @property
     def excess(self) -> tuple[bool, float]:
@@ -72,6 +72,8 @@ class Case:
         rise = self.shown
         if self.listing:
             return False, self.listing.thresholds
+        for drift in rise.drifts[:1]:
+            return False, abs(drift.value - drift.expected) / (drift.allowed or 1)
         if not (rise.beyond and rise.beyond.furthest and rise.settings):
             return False, 2.0 ** (rise.severity - 1)
         wide = any(limit in WIDE for limit in rise.beyond.sensors)
@@ -199,7 +201,7 @@ def at_the_end(
             # Only the alarm knows whether a second record came after those that bear later times.
             beyond = _beyond_now(alarm, roster) | beyond if alarm else beyond
             _take_beyond(case, active, beyond, listings, roster)
-        else:
+        elif case.worst.kind != "drift":
             case.wanting = _wanting(case.since, alarm, last_heard, roster)
     return sorted(found, key=_gravity)
 

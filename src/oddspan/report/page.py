@@ -14,6 +14,7 @@ from oddspan.api.intervals import seconds
 from oddspan.api.models import Place
 from oddspan.exceedances.rule import WIDE
 from oddspan.report.cases import Case, works_in
+from oddspan.report.drifts import drift_plot
 from oddspan.report.facts import gather
 from oddspan.report.late import late_runs
 from oddspan.report.listings import thresholds_beyond
@@ -38,6 +39,8 @@ def report(results: Results, start: When | None = None, end: When | None = None)
     criteria = losses.criteria or {in_force.revision: roster.criteria}
     outliers = [case for case in facts.cases if case.worst.reading]
     limits = [case for case in facts.cases if case.worst.kind == "limit"]
+    drifting = [case for case in facts.cases if case.worst.kind == "drift"]
+    end_day = datetime.fromtimestamp(service.axis.time_s(service.end_s) - 1, UTC).date()
     values, usual_s = lru_cache(1)(lambda span: list(results.round_values(span))), service.last_interval_s
     histograms = results.histograms(range(max(facts.judged.start, in_force.round or 0), facts.judged.stop))
     late = late_runs(facts.late)
@@ -64,6 +67,8 @@ def report(results: Results, start: When | None = None, end: When | None = None)
             [*[each for each in limits if each.worst.beyond][:MOST_TRENDS], *outliers[:MOST_TRENDS]],
             site.interval_seconds or usual_s,
         ),
+        drifts=[(case, drift_plot(results, case.shown.drifts, end_day)) for case in drifting[:MOST_TRENDS]],
+        further_drifts=_listed(drifting[MOST_TRENDS:]),
         lesser=_listed(outliers[MOST_TRENDS:]),
         limits=_listed(limits),
         others=_listed([case for case in facts.cases if not case.about_readings]),

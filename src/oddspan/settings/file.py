@@ -22,6 +22,7 @@ from oddspan.settings.brokers import Broker
 from oddspan.settings.schema import (
     CALENDARS,
     DATE_ORDERS,
+    DRIFT_DAYS,
     DRIFT_PPM,
     JSON_FORMATS,
     SLOTS_PER_SECOND,
@@ -33,6 +34,7 @@ from oddspan.settings.schema import (
     Bridge,
     Channel,
     Declaration,
+    DriftSettings,
     FeedSettings,
     Learning,
     Radio,
@@ -189,13 +191,13 @@ def _channel(path: Path, name: str, table: Any) -> Channel:
             f"{path}: the channel name {name!r} must be 1 to {limits.MAX_NAME_CHARS} printable characters, "
             "with no space at either end"
         )
-    keys = f"unit resolution k threshold top sample_uc range {' '.join(LIMIT_NAMES)}"
+    keys = f"unit resolution k threshold top sample_uc range drift drift_days {' '.join(LIMIT_NAMES)}"
     section = _Section(f"{path}: [channels.{name}]", table, keys)
     section.require("resolution")
     resolution, k = section.exact("resolution", 1e-30, 1e30), section.whole("k", 1, limits.MAX_K)
     assert resolution is not None
-    fixed = _limits(section, resolution)
-    if not fixed or section.values.keys() & {"threshold", "top"}:
+    fixed, drift = _limits(section, resolution), _drift(section)
+    if not (fixed or drift) or section.values.keys() & {"threshold", "top"}:
         section.require("k")
     threshold, sample_uc = section.exact("threshold", 0, 1e40), section.number("sample_uc", 0, 10**10)
     return Channel(
@@ -208,7 +210,25 @@ def _channel(path: Path, name: str, table: Any) -> Channel:
         sample_uc=40 if sample_uc is None else sample_uc,
         limits=fixed,
         range=_range(section),
+        drift=drift,
     )
+
+
+def _drift(section: _Section) -> DriftSettings | None:
+    days, given = (
+        section.whole("drift_days", 1, limits.MAX_DRIFT_DAYS) or DRIFT_DAYS,
+        section.values.get("drift"),
+    )
+    if isinstance(given, str):
+        if not ((percent := re.fullmatch(r"([0-9]{1,3}(\.[0-9]+)?) ?%", given)) and float(percent[1])):
+            raise UserError(
+                f'{section.where} drift is {given!r}; it must be such as 10, or "0.75%" in quotes'
+            )
+        return DriftSettings(float(Decimal(percent[1]) / 100), True, days)
+    if "drift_days" in section.values:
+        section.require("drift")
+    size = section.number("drift", 1e-30, 1e40)
+    return DriftSettings(size, False, days) if size else None
 
 
 def _range(section: _Section) -> tuple[float, float] | None:

@@ -39,3 +39,5 @@ MAX_HEAD_ROWS: Final = 10_000
 """Above the first record of a readings file."""
 MAX_KEY_PARTS: Final = 32
 """In site.toml. The time and memory to read a key grow with the square of its parts."""
+MAX_DRIFT_DAYS: Final = 56
+"""Within much longer, a sensor's line would take up a step."""

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from datetime import datetime, tzinfo
 from decimal import Decimal
 from difflib import get_close_matches
-from typing import Any, Final
+from typing import Any, Final, NamedTuple
 
 from msgspec import Struct, structs
 
@@ -20,6 +20,7 @@ DATE_ORDERS: Final = ("dmy", "mdy", "ymd")
 TIME_UNITS_US: Final = {"ns": 1e-3, "us": 1, "ms": 1e3, "s": 1e6, "min": 60e6, "h": 3600e6, "d": 86_400e6}
 CALENDARS: Final = {"unix": ("s", 0), "unix_ms": ("ms", 0), "excel": ("d", 25_569), "matlab": ("d", 719_529)}
 """Dates as numbers: each one's unit, and its number for the start of 1970."""
+DRIFT_DAYS: Final = 7
 USUAL_K: Final = 10
 READINGS_PER_K: Final = 20
 LEAST_PEERS: Final = 3
@@ -36,6 +37,17 @@ STEP_RANGE: Final = 2**32
 """No two readings are this many steps apart."""
 
 
+class DriftSettings(NamedTuple):
+    size: float
+    """In the channel's unit or, if it `is_share`, as a share of the sensor's level."""
+    is_share: bool
+    days: int
+
+    @property
+    def as_written(self) -> str:
+        return f"{100 * self.size:.12g}%" if self.is_share else f"{self.size:.12g}"
+
+
 @dataclass(frozen=True)
 class Channel:
     name: str
@@ -48,6 +60,7 @@ class Channel:
     limits: Limits = ()
     range: tuple[float, float] | None = None
     """What its sensors can measure, before the baseline is subtracted. A value outside it is no reading."""
+    drift: DriftSettings | None = None
 
     @property
     def has_query(self) -> bool:

@@ -29,6 +29,7 @@ class Criteria(NamedTuple):
     """One that a reading can pass."""
     dead_limits: tuple[LimitName, ...] = ()
     """Those that none can, as a value beyond them is outside the channel's `range`."""
+    has_drift: bool = False
 
     @property
     def too_small(self) -> bool:
@@ -38,7 +39,7 @@ class Criteria(NamedTuple):
     @property
     def obstacle(self) -> str | None:
         """Why none of its readings can raise an alarm. None if they can."""
-        if self.has_limit:
+        if self.has_limit or self.has_drift:
             return None
         limit = "limit within its range" if self.dead_limits else "limit"
         if not self.has_threshold:
@@ -53,7 +54,8 @@ def criteria_of(site: Site) -> list[Criteria]:
     for index, each in enumerate(site.channels):
         live, size = passable(site, index, each.limits), site.channel_sizes[each.name]
         dead = tuple(limit.name for limit in each.limits if limit not in live)
-        found.append(Criteria(each.name, size, each.k, each.threshold_steps is not None, bool(live), dead))
+        has_threshold = each.threshold_steps is not None
+        found.append(Criteria(each.name, size, each.k, has_threshold, bool(live), dead, bool(each.drift)))
     return found
 
 

@@ -101,7 +101,9 @@ def _kept_limits(old: Site, new: Site) -> Iterator[str]:
 
 def _as_written(channel: Channel) -> dict[str, object]:
     fields, steps = _fields(channel), channel.threshold_steps
-    del fields["name"], fields["threshold_steps"], fields["limits"]
+    del fields["name"], fields["threshold_steps"], fields["limits"], fields["drift"]
+    if drift := channel.drift:
+        fields.update(drift=drift.as_written, drift_days=drift.days)
     fields.update({limit.name: channel.in_units(limit.steps) for limit in channel.limits})
     return fields | {"threshold": None if steps is None else channel.in_units(steps)}
 

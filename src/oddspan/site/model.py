@@ -346,6 +346,10 @@ class Site(ABC):
         ]
 
     @property
+    def judges_drift(self) -> bool:
+        return any(channel.drift for channel in self.channels)
+
+    @property
     def zero(self) -> NDArray[np.float64]:
         return self.zeros(np.arange(self.sensors))
 

@@ -11,7 +11,7 @@ from typing import Final
 import msgspec
 
 from oddspan.alarms.findings import Started
-from oddspan.api.backend import Holds, LateVerdict, Unavailable, Wanted, WebOptions
+from oddspan.api.backend import LateVerdict, Unavailable, Wanted, WebOptions
 from oddspan.api.downloads import download_of, note_of
 from oddspan.api.holdings import Holding
 from oddspan.api.models import Part, Status
@@ -154,9 +154,6 @@ class StationBackend:
 
     def set_wants(self, wants: dict[int, Wants]) -> None:
         self._port_thread.port_server.fetch_dispatcher.wants = wants
-
-    def set_holds(self, holds: Holds) -> None:
-        self._pair.medians.look_up = holds
 
     def set_fit(self, fit: bool) -> None:
         self._replica_node.set_fit(fit and not self._port_thread_hung)

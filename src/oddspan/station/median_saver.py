@@ -2,15 +2,9 @@
 
 from collections.abc import Callable
 from concurrent.futures import Future
-from contextlib import suppress
 from typing import Final
 
-import numpy as np
-from numpy.typing import NDArray
-
-from oddspan.api.backend import Holds, Unavailable
 from oddspan.archive.notes import medians_body, medians_id
-from oddspan.log.database import StoreError
 from oddspan.log.node import ReplicaNode
 from oddspan.protocol.medians import MedianBatch
 
@@ -23,10 +17,7 @@ _REMEMBERED: Final = 4096
 class MedianSaver:
     def __init__(self, replica_node: ReplicaNode, wake: Callable[[], None]) -> None:
         self._replica_node, self._wake = replica_node, wake
-        self.look_up: Holds | None = None
-        """Any thread may set this."""
         self._offers: dict[str, Future[None]] = {}
-        self._lookups: dict[tuple[bytes, range], Future[NDArray[np.bool_] | None]] = {}
 
     def offer(self, batch: MedianBatch) -> bool:
         """Has it saved, if this station can. Returns whether the pair has saved it by now."""
@@ -39,15 +30,3 @@ class MedianSaver:
         if len(offers) > _REMEMBERED:
             del offers[next(iter(offers))]
         return False
-
-    def holds(self, sensors: NDArray[np.int64], blocks: range) -> NDArray[np.bool_] | None:
-        """By sensor and block, whether the pair has saved a row. After None, ask the same again."""
-        key, lookups = (sensors.tobytes(), blocks), self._lookups
-        if key in lookups and lookups[key].done():
-            with suppress(StoreError, Unavailable):
-                return lookups.pop(key).result()
-        elif key not in lookups and self.look_up:
-            lookups[key] = self.look_up(sensors, blocks)
-        if len(lookups) > _REMEMBERED:
-            del lookups[next(iter(lookups))]
-        return None

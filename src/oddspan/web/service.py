@@ -104,7 +104,9 @@ class WebService:
             self._sample_shares(),
             self._file_values(),
             self.exceedances.run(lambda: self.alerting.indexer.has_caught_up),
-            self.archive.run(lambda: self.alerting.indexer.has_caught_up),
+            self.archive.run(
+                lambda: self.alerting.indexer.has_caught_up, self.alerting.indexer.ask, self.alerting.times
+            ),
             self._learn_periods(),
             self.users.tell_others(),
             self.uncompared.run(),

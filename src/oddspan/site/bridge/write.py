@@ -29,6 +29,7 @@ round_seconds = 30        # also the deadline
 # A reading is compared with all others of its channel, wherever they are. Its distance is the gap to its k-th
 # nearest. `threshold` lists the readings at that distance or more, and `top` that many of greatest distance.
 # `resolution` is one step of the sensor's converter. `oddspan tune` suggests k and threshold.
+# `drift` raises an alarm when a gauge has lain so far from its own past for a week.
 """
 _BASELINES: Final = """\
 #
@@ -36,9 +37,10 @@ _BASELINES: Final = """\
 # Limits apply to that value. They catch many members that fail alike, of which none is an outlier.
 """
 _CHANNELS: Final = {
-    "strain": 'unit = "microstrain"\nresolution = 0.1\nk = {k}\nthreshold = 20.0\ntop = {top}\n',
+    "strain": 'unit = "microstrain"\nresolution = 0.1\nk = {k}\nthreshold = 20.0\ntop = {top}\n'
+    "drift = 10.0\n",
     "compensated": 'unit = "microstrain"\nresolution = 0.1\nk = {k}\nthreshold = 10.0\n'
-    "low = -40.0\nhigh = 60.0\nhigh_high = 200.0\n",
+    "low = -40.0\nhigh = 60.0\nhigh_high = 200.0\ndrift = 10.0\n",
     "vibration": 'unit = "mg"\nresolution = 0.01\nk = {k}\nthreshold = 2.0\ntop = {top}\nsample_uc = 230\n',
 }
 

@@ -4,7 +4,7 @@ import { roundLink, sensorLink } from "./address.js";
 import { h, note, pages, section, symbol } from "./dom.js";
 import { along, count, duration, moment, plural, secondsBetween } from "./format.js";
 import { sampleWords } from "./review.js";
-import { ABSENCES, alarmTitle, doubtTag, limitWords, outlierWords, reasonWords, remarks, severityTag } from "./wording.js";
+import { ABSENCES, alarmTitle, doubtTag, driftWords, limitWords, outlierWords, reasonWords, remarks, severityTag } from "./wording.js";
 
 // For each state: its heading, what that means, and what can be done.
 const GROUPS = {
@@ -17,8 +17,8 @@ const VERBS = { acknowledge: "Acknowledge", shelve: "Shelve", unshelve: "Unshelv
 const MOST_NAMES = 3;
 
 // Severities of different kinds do not compare, and what the structure does comes before what the mesh does.
-const rank = ({ kind }) => ({ limit: 0, outlier: 1 })[kind] ?? 2;
-const isOver = ({ resettable }) => Boolean(resettable);
+const rank = ({ kind }) => ({ limit: 0, outlier: 1, drift: 2 })[kind] ?? 3;
+const isOver = ({ kind, resettable }) => Boolean(resettable) && kind !== "drift";
 const worstFirst = (alarms) =>
   alarms.toSorted((a, b) => isOver(a) - isOver(b) || a.uncertain - b.uncertain || rank(a) - rank(b) || b.severity - a.severity);
 
@@ -123,7 +123,17 @@ function aboutAbsence(alarm, { newest }) {
   ];
 }
 
-const ABOUT = { outlier: aboutOutlier, limit: aboutLimit };
+function aboutDrift(alarm, { newest }) {
+  const { id, drifts } = alarm;
+  return [
+    h("strong", null, alarmTitle(alarm)),
+    drifts.length > 0 && driftWords(drifts[0]),
+    [namedSensors(alarm), "Raised ", ago(alarm.raised_round, alarm.raised, newest, id)],
+    alarm.cleared !== null && ["Cleared ", ago(alarm.cleared_round, alarm.cleared, newest, id)],
+  ];
+}
+
+const ABOUT = { outlier: aboutOutlier, limit: aboutLimit, drift: aboutDrift };
 
 const lines = (alarm, title, facts) => [
   h("div", null, title, " ", severityTag(alarm), doubtTag(alarm)),

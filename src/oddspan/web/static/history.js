@@ -18,6 +18,7 @@ const ALARMS = {
   no_reading: "No-reading alarm",
   low_battery: "Low-battery alarm",
   stuck: "Stuck-gauge alarm",
+  drift: "Drift alarm",
 };
 const PAGE_RUNS = 50;
 const LEAST_ROUNDS = 120;

@@ -5,6 +5,7 @@ import { token } from "./token.js";
 
 import { address, amend, go } from "./address.js";
 import { unsavedNews } from "./alarms.js";
+import { showArchive } from "./archive.js";
 import { showBanners } from "./banners.js";
 import { showCaller } from "./caller.js";
 import { showControls, watchControls } from "./controls.js";
@@ -136,7 +137,7 @@ function renderSensor(site, name, version, held) {
       : name
         ? "Loading."
         : "Choose a sensor to see more of it.";
-  const alarm = !held && history?.alarms.find(({ kind, cleared }) => ["outlier", "limit"].includes(kind) && cleared === null);
+  const alarm = !held && history?.alarms.find(({ kind, cleared }) => ["outlier", "limit", "drift"].includes(kind) && cleared === null);
   showWhy(scene, place, instead, alarm);
   const shared = history?.alarms.find(({ kind, raised_for: raisedFor }) => kind === "limit" && raisedFor > 1);
   const query = shared && new URLSearchParams({ alarm: shared.id, limit: MOST_ALARMS });
@@ -207,6 +208,7 @@ function renderSite(site, chosen, stale) {
   const snapshots = want("the snapshots", "/api/snapshots", version).value;
   showTrend(gauge, { trend: withRises(withPast(trend, past), place?.name, episodes), snapshots, watched, pinned, chosen, act });
   showPast(gauge, past, { newest: saved, intervalSeconds: site.interval_seconds, act, changed });
+  showArchive(gauge, trend, { want, newest: stream.newest, notes: status?.notes });
   showSnapshots({
     ...{ listed: snapshots, round: scene?.view.round, held: round, selected: place?.name, alarms, stale },
     ...{ roster, stations, want, version, act, changed },

@@ -4,7 +4,7 @@
 
 import { byId, fill, h, note, pages, row, table, toFirstPage } from "./dom.js";
 import { count, measure, moment, number, plural, sentence } from "./format.js";
-import { alarmTitle } from "./wording.js";
+import { alarmTitle, driftWords } from "./wording.js";
 
 const MOST_RESET = 10_000;
 const PAGE_ALARMS = 1000;
@@ -114,7 +114,8 @@ export class Review {
       "data-key": `choose ${alarm.id}`,
       onchange: ({ target }) => this.#choose([alarm], target.checked),
     });
-    const shown = alarm.beyond?.furthest && `; the values are those of ${alarm.beyond.furthest.sensor}`;
+    const drift = alarm.drifts?.[0] && `: ${driftWords(alarm.drifts[0])}`;
+    const shown = drift ?? (alarm.beyond?.furthest && `; the values are those of ${alarm.beyond.furthest.sensor}`);
     const samples = ["before", "raised", "latest"].map((which) => sampleCell(alarm, which, this.#seen.round));
     const why = sentence(alarm.back_reason ?? "this station does not say whether it is back");
     const mark = alarm.back === "back" ? note(why) : h("strong", { class: "not-back" }, alarm.back === "unknown" && "Unknown. ", why);

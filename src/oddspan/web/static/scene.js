@@ -61,6 +61,7 @@ export class Scene {
     // An overload may last a single round, so a limit alarm also marks the sensor that last raised it.
     const placesOf = ({ kind, place, sensors, cleared, beyond, beyond_now: now }) => {
       if (cleared !== null) return [];
+      if (kind === "drift") return roster.within(sensors);
       if (kind !== "limit") return kind === "outlier" ? [place] : [];
       const newest = roster.within(sensors).filter(({ name }) => name === beyond.newest?.sensor);
       return now?.sensors.count > 0 ? [...roster.within(now.sensors), ...newest] : roster.within(sensors);

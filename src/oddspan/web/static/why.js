@@ -67,7 +67,7 @@ const standing = (alarm) =>
   h(
     "p",
     null,
-    h("strong", null, alarm.kind === "limit" ? "Its limit alarm stands" : "Its alarm stands"),
+    h("strong", null, alarm.kind === "outlier" ? "Its alarm stands" : `Its ${alarm.kind} alarm stands`),
     alarm.resettable ? `: ${alarm.reason}.` : " until someone resets it, which is possible once enough rounds in a row have not listed it.",
   );
 

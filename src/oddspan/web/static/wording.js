@@ -1,7 +1,7 @@
 // An alarm or one of its events in words, as the alarm list, the log and a sensor's history all put it.
 
 import { h } from "./dom.js";
-import { measure, moment, plural, reading } from "./format.js";
+import { measure, moment, number, plural, reading } from "./format.js";
 
 export const ABSENCES = {
   unreached: "unreached",
@@ -17,6 +17,7 @@ export function alarmTitle({ id, alarm, kind, channel, sensors, works, raised_fo
     const { count, names } = now?.sensors.count > 0 ? now.sensors : sensors;
     return `${count === 1 ? names[0] : plural(count, "sensor")} ${now?.sensors.count === 0 ? "that had been " : ""}beyond a limit of ${channel}`;
   }
+  if (kind === "drift") return `${sensors.count === 1 ? sensors.names[0] : plural(sensors.count, "sensor")} drifting`;
   if (works) return `Works ${works.id}: ${plural(sensors.count, "sensor")}`;
   if (sensors.count === 0) return `${plural(raisedFor, "sensor")} back after being ${ABSENCES[kind]}`;
   return `${sensors.count === 1 ? sensors.names[0] : plural(sensors.count, "sensor")} ${ABSENCES[kind]}`;
@@ -36,6 +37,9 @@ export function outlierWords({ reading: { value, distance }, settings: channel }
   const times = channel.threshold > 0 ? ` (${(distance / channel.threshold).toFixed(1)} × d)` : "";
   return `${measure(value, channel)}, distance ${reading(distance, channel)}${times}`;
 }
+
+export const driftWords = ({ sensor, value, expected, unit, day }) =>
+  `${sensor} read ${`${number(value)} ${unit}`.trim()} on ${day}, where its past gives ${number(expected)}`;
 
 const DOUBT = "Other sensors are unreached, so it may only lack its twins";
 const DISPROVED = "A fuller verdict has shown that the readings which raised it were ordinary";

@@ -1,0 +1,98 @@
+"""A drift alarm at running stations: how it is served, paged, acted on and reported."""
+
+import msgspec
+import pytest
+
+import oddspan
+from harness.creeping import creeping_site, live, sound_months
+from harness.processes import oddspan as command
+from harness.web.fake import served
+from harness.web.helpers import answered, eventually, http
+from harness.web.receiver import changes, receiving
+from harness.web.reports import words
+from oddspan.api.models import Alarm
+from oddspan.history import snapshot
+from oddspan.paging.alerts import alert_of
+
+SENSORS = 8
+MONTHS = sound_months(0, SENSORS, 160)
+MONTHS.values[6 * 50 :, [2, 4]] -= 20, 30
+MONTHS.values[6 * 120 :, 2] -= 20
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    """S2 and S4 stepped on day 50, which is 20 February."""
+    with served(creeping_site(tmp_path, SENSORS), tmp_path, stations=2) as cluster:
+        live(cluster, MONTHS, range(55))
+        live(cluster, MONTHS, range(55, 60))
+        yield cluster
+
+
+def listed(cluster, station=0):
+    return answered(f"{cluster.urls[station]}/api/alarms")["alarms"]
+
+
+def act(cluster, verb, **more):
+    body = {"alarms": [listed(cluster)[0]["id"]], "operator": "day shift", **more}
+    http.post(f"{cluster.urls[0]}/api/alarms/{verb}", json=body).raise_for_status()
+
+
+def test_sensors_that_rise_on_one_day_share_an_alarm_that_every_station_serves(cluster):
+    (alarm,) = listed(cluster)
+    assert listed(cluster, 1) == [alarm]
+    assert (alarm["kind"], alarm["state"], alarm["channel"]) == ("drift", "new", "strain")
+    assert (alarm["raised"], alarm["sensors"]["names"]) == ("2027-02-27T00:00:00Z", ["S2", "S4"])
+    assert [(each["sensor"], each["day"], each["allowed"]) for each in alarm["drifts"]] == [
+        ("S4", "2027-02-26", 8),
+        ("S2", "2027-02-26", 8),
+    ]
+    assert [each["value"] - each["expected"] for each in alarm["drifts"]] == pytest.approx([-30, -20], abs=2)
+    alert = alert_of(msgspec.convert(alarm, Alarm), {}, "")
+    assert alert.annotations["summary"] == "S2, S4 are drifting"
+    assert alert.annotations["description"].startswith("S4 read ")
+
+
+def test_a_drift_alarm_holds_through_actions_and_restarts_and_rises_no_second_time(cluster):
+    act(cluster, "acknowledge")
+    act(cluster, "shelve", seconds=3600)
+    assert listed(cluster)[0]["state"] == "shelved"
+    cluster.stop_all()
+    (cluster.options[0].folder / snapshot.FILE).unlink(missing_ok=True)
+    cluster.start(0)
+    live(cluster, MONTHS, range(60, 140))
+    assert [(each["state"], each["resettable"], each["back"]) for each in listed(cluster)] == [
+        ("standing", True, "unknown")
+    ]
+    events = oddspan.Results(cluster.urls[0]).events()
+    assert [each.change for each in events] == ["raised", "acknowledged", "shelved", "unshelved"]
+
+
+def test_a_reset_starts_the_past_afresh_so_that_only_further_damage_rises(cluster):
+    (first,) = listed(cluster)
+    assert "Unknown, and left active: 1" in command("reset", cluster.urls[0], "--all", "--yes").stdout
+    assert "Reset 1 of 1" in command("reset", cluster.urls[0], first["id"], "--yes").stdout
+    live(cluster, MONTHS, range(60, 120))
+    assert listed(cluster) == []
+    live(cluster, MONTHS, range(120, 160))
+    (second,) = listed(cluster)
+    assert (second["sensors"]["names"], second["raised"]) == (["S2"], "2027-05-08T00:00:00Z")
+
+
+def test_the_webhook_gets_a_drift_alarm(tmp_path):
+    site = creeping_site(tmp_path, SENSORS)
+    with receiving() as hook, served(site, tmp_path, webhook=hook.url) as cluster:
+        live(cluster, MONTHS, range(60))
+        assert eventually(lambda: changes(hook.accepted)) == [("raised", "drift-0", 0, False)]
+
+
+def test_the_report_and_the_export_show_each_drift(cluster):
+    text = words(cluster.urls[0])
+    assert "The gravest is 2 sensors drifting" in text
+    assert "Each day’s distance from its past, in µε" in text
+    assert "strain by 8 µε for 7 days, tension by 2% for 4 days" in text
+    assert "cannot alarm" not in text
+    for each in listed(cluster)[0]["drifts"]:
+        assert f"{each['sensor']} {each['value']:g} µε {each['expected']:g} ±8" in text
+    (row,) = oddspan.Results(cluster.urls[0]).frame("alarms").to_dicts()
+    assert (row["kind"], row["sensors"], row["furthest"], row["threshold"]) == ("drift", 2, "S4", 8)

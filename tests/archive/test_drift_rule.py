@@ -1,0 +1,147 @@
+"""The rule for drift against one that is written out day by day, and against the damage that was put in."""
+
+import random
+
+import numpy as np
+import pytest
+from msgspec import msgpack
+
+from harness.archives import FIRST_BLOCK, save_medians
+from harness.creeping import FIRST_DAY, creeping_site, damaged_months, rising_day, sound_months
+from harness.sites import with_cells
+from harness.web.fake import FakeBackend, Log
+from oddspan import UserError
+from oddspan.alarms.drifts import DAY_MS
+from oddspan.archive.drift import DriftEnd, DriftRule, due_days
+from oddspan.archive.notes import check_id
+from oddspan.archive.store import ArchiveStore
+from oddspan.protocol.medians import MedianBatch, MedianRow
+
+SENSORS = 24
+
+
+class Checks(Log):
+    def __init__(self, site):
+        super().__init__(site)
+        self.rule, self.found, self.resets = DriftRule(ArchiveStore()), {}, []
+
+    def take(self, today, *batches):
+        save_medians(self, batches)
+        (store := self.rule.store).read_through(FakeBackend(self), len(self.notes))
+        if (days := due_days(store, self.site, (FIRST_DAY + today) * DAY_MS)) is not None:
+            active = [DriftEnd([(sensor, sensor + 1)], None) for sensor in self.found]
+            check = self.rule.check(days, self.site, active + self.resets)
+            self.save_note(msgpack.encode(check), check_id(store.read.check))
+            self.found |= {each.sensor: each.day - FIRST_DAY for each in check.drifts}
+
+    def live(self, months, days):
+        for first in days[::5]:
+            stop = min(first + 5, days.stop)
+            self.take(stop, months.batch(range(first, stop), revision=self.site.revision))
+
+
+@pytest.fixture
+def checks(tmp_path):
+    return Checks(creeping_site(tmp_path, SENSORS))
+
+
+def expected(months):
+    return {sensor: day for sensor in range(SENSORS) if (day := rising_day(months, sensor)) is not None}
+
+
+@pytest.mark.parametrize(("seed", "days"), [(0, 150), (1, 150), (2, 150), (3, 500)])
+def test_just_the_damaged_sensors_rise_on_the_days_that_the_rule_gives(checks, seed, days):
+    months, rng, today = damaged_months(seed, SENSORS, days), random.Random(seed), 0
+    while today < days:
+        first, today = today, min(today + rng.choice([1, 1, 1, 3, 30]), days)
+        checks.take(today, months.batch(range(first, today)))
+        if rng.random() < 0.2:
+            checks.rule = DriftRule(ArchiveStore())
+    assert checks.found == expected(months)
+    assert checks.found.keys() == months.damaged.keys()
+
+
+def test_a_logger_that_uploads_once_a_month_raises_the_same_alarms(checks):
+    months, slow, prompt = damaged_months(4, SENSORS, 180), range(12), range(12, SENSORS)
+    for today in range(5, 181, 5):
+        uploads = [months.batch(range(today - 30, today), slow)] if today % 30 == 0 else []
+        checks.take(today, months.batch(range(today - 5, today), prompt), *uploads)
+    assert checks.found == expected(months)
+    assert checks.found.keys() & slow
+
+
+def test_a_run_goes_on_across_a_long_gap(checks):
+    months = sound_months(0, SENSORS, 130)
+    months.values[6 * 60 :, 0] += 20
+    months.values[6 * 64 : 6 * 120, 0] = np.nan
+    checks.live(months, range(130))
+    assert checks.found == {0: 122}
+
+
+def test_a_day_is_not_judged_before_its_last_block(checks):
+    months = sound_months(0, SENSORS, 70)
+    months.values[6 * 60 : 6 * 66 + 3, 0] += 13
+    months.values[6 * 66 + 3 : 6 * 67, 0] -= 30
+    checks.live(months, range(66))
+    rows = months.batch(range(66, 67)).rows
+    evening = [row for row in rows if row.sensor == 0 and row.block % 6 >= 3]
+    checks.take(67, MedianBatch([row for row in rows if row not in evening]))
+    checks.take(68, MedianBatch(evening), months.batch(range(67, 68)))
+    assert checks.found == {}
+
+
+def test_after_a_reset_only_the_days_since_count(checks):
+    months = sound_months(0, SENSORS, 160)
+    months.values[6 * 50 :, 0] += 20
+    months.values[6 * 120 :, 0] += 20
+    checks.live(months, range(60))
+    assert checks.found == {0: 56}
+    checks.found, checks.resets = {}, [DriftEnd([(0, 1)], (FIRST_DAY + 60) * DAY_MS)]
+    checks.live(months, range(60, 160))
+    assert checks.found == {0: 126} == {0: rising_day(months, 0, first_day=61)}
+
+
+def test_a_new_gauge_starts_afresh_and_no_other_revision_does(checks):
+    months = sound_months(0, SENSORS, 90)
+    months.values[6 * 60 :, [0, 2]] += 50
+    checks.live(months, range(60))
+    checks.edit(sensors=with_cells("zero", S0="50"), toml={"resolution = 0.1": "resolution = 0.05"})
+    checks.live(months, range(60, 90))
+    assert checks.found == {2: 66}
+
+
+def test_a_median_from_the_far_future_or_past_puts_no_check_off(checks):
+    months = sound_months(0, SENSORS, 70)
+    months.values[6 * 60 :, 0] += 20
+    checks.live(months, range(40))
+    checks.take(41, MedianBatch([MedianRow(1, block, 5, 5, 0) for block in (0, FIRST_BLOCK + 150_000)]))
+    checks.live(months, range(40, 70))
+    assert checks.found == {0: 66}
+
+
+def test_turning_drift_on_judges_the_present_by_the_past_that_is_kept(checks):
+    months = sound_months(0, SENSORS, 120)
+    months.values[6 * 40 : 6 * 50, 0] += 20
+    months.values[6 * 100 :, 2] += 20
+    on = (checks.site.folder / "site.toml").read_text()
+    off = on.replace("drift = 8", "k = 1").replace('drift = "2%"\ndrift_days = 4', "k = 1")
+    checks.edit(toml={on: off})
+    checks.live(months, range(110))
+    assert checks.edit(toml={off: on}).changes[0] == "channel strain, drift: from none to 8"
+    checks.live(months, range(110, 111))
+    assert checks.found == {2: 109}
+
+
+@pytest.mark.parametrize(
+    ("settings", "cause"),
+    [
+        ({"drift": "10"}, "drift is '10'; it must be such as 10"),
+        ({"drift": "0%"}, "drift is '0%'"),
+        ({"drift": 0}, "drift is 0; it must be from"),
+        ({"drift": 5, "drift_days": 0}, "drift_days is 0"),
+        ({"k": 1, "drift_days": 3}, "needs drift"),
+    ],
+)
+def test_a_wrong_setting_is_named(tmp_path, settings, cause):
+    with pytest.raises(UserError, match=cause):
+        creeping_site(tmp_path, 4, strain=settings)

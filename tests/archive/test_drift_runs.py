@@ -1,0 +1,42 @@
+"""Drift from a file of readings: in a backtest, and over the radio."""
+
+import numpy as np
+import polars as pl
+import pytest
+
+import oddspan
+from harness.archives import FIRST_BLOCK, time_of
+from harness.creeping import CHANNELS, FIRST_DAY, damaged_months, rising_day, sound_months
+from harness.sites import write_site
+
+
+def recorded_site(folder, months):
+    """With one reading in the middle of each block, which is then its median."""
+    sensors = months.values.shape[1]
+    site = write_site(
+        folder, np.zeros((1, sensors)), [(s, sensors) for s in range(sensors)], channels=CHANNELS
+    )
+    times = [f"{time_of(FIRST_BLOCK + block + 0.5):%FT%TZ}" for block in range(len(months.values))]
+    for name, table in ("readings", months.values), ("temperatures", months.celsius):
+        columns = {f"S{sensor}": own for sensor, own in enumerate(table.T)}
+        pl.DataFrame({"time": times, **columns}, nan_to_null=True).write_csv(folder / f"{name}.csv")
+    return site.folder
+
+
+def risen(results):
+    drifts = (drift for alarm in results.alarms() for drift in alarm.drifts)
+    return {int(each.sensor[1:]): np.datetime64(each.day).astype(int) - FIRST_DAY for each in drifts}
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_a_backtest_raises_each_drift_on_its_day(tmp_path, seed):
+    months = damaged_months(seed, 20, 130)
+    months.values[:], months.celsius[:] = months.values.round(1), months.celsius.round(1)
+    results = oddspan.run(recorded_site(tmp_path / "site", months), tmp_path / "out", no_radio=True)
+    assert risen(results) == {sensor: rising_day(months, sensor) for sensor in months.damaged}
+
+
+def test_a_run_over_the_radio_ends_only_once_its_last_day_is_checked(tmp_path):
+    months = sound_months(0, 6, 40)
+    months.values[6 * 33 :, 2] += 20
+    assert risen(oddspan.run(recorded_site(tmp_path / "site", months), tmp_path / "out")) == {2: 39}
