@@ -108,7 +108,7 @@ def test_a_round_without_the_clock_costs_its_block():
     assert rig.found == {0: 3, 1: "NO_CLOCK", 2: 3}
 
 
-def test_it_sends_the_last_day_once_a_day_and_nothing_before_its_first_block():
+def test_a_sensor_sends_the_last_day_once_a_day_and_nothing_before_its_first_block():
     rig, notes = Rig(120), {}
     for number in range(3 * 720):
         rig.take(number, [number // 120])
