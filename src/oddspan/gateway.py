@@ -60,7 +60,7 @@ class Port:
         self._client = PortClient[StationToGateway](site, KeptRevisions(folder), self._names.names)
         self._plan: list[bytes] = []
         """That of the last Finish, if any."""
-        self._wired, self._medians = WiredSensors(), GatewayMedians(folder)
+        self._wired, self._medians = WiredSensors(), GatewayMedians(folder, row)
         self._adopt(self._client.follower.history.site)
         self._zero_s: float | None = None
         """The steady time of slot 0, once a station has told the clock."""

@@ -13,6 +13,7 @@ from harness.feeds import FEED, Bench, Fed, Logger, append, wired_site
 from harness.medians import FOUR_HOURS_S, Truth, rows_in, standing, weather
 from harness.processes import until
 from oddspan import Results
+from oddspan.medians.outbox import MedianOutbox
 from oddspan.protocol.medians import MedianGap
 from oddspan.site.load import load_site
 
@@ -33,7 +34,7 @@ def header(sensors):
 
 def deliver(bench, archive, hears_receipts=True):
     """As the feed's link does with a leader, until nothing is left."""
-    receipts = []
+    receipts, bench.spool.medians._outbox = [], MedianOutbox()
     while True:
         with bench.spool.transaction():
             batches = bench.spool.medians.exchange(bench.history, bench.voice, receipts, bench.now_s)

@@ -56,5 +56,15 @@ def test_each_block_in_which_a_sensor_was_off_has_that_reason(tmp_path):
     assert kept[4, max(truth.rounds)].value
 
 
+def test_a_retired_sensor_leaves_all_its_medians_behind(tmp_path):
+    def without(rows):
+        return [row for row in rows if "S3" not in row.values()]
+
+    _, truth = weathered_site(tmp_path, 10, 400, start=START, interval_s=120, round_seconds=120, shape="star")
+    edit_site(tmp_path, tmp_path / "revisions" / "350", sensors=without, links=without)
+    kept = standing(rows_in(play(load_site(tmp_path)).medians))
+    assert [row.block for row in kept.values() if row.sensor == 3 and row.value] == sorted(truth.rounds)[:3]
+
+
 def test_a_rival_pays_for_no_medians(tmp_path):
     assert play(random_site(tmp_path, sensors=10), "packed").medians == []

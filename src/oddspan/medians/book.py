@@ -6,6 +6,7 @@ sensors, which outrank the first. Batches stay for a week after they are saved, 
 """
 
 import sqlite3
+import time
 from collections.abc import Iterator
 from itertools import islice
 from typing import Final
@@ -65,8 +66,8 @@ class MedianBook:
     their numbers out again.
     """
 
-    def __init__(self, db: sqlite3.Connection, kept_bytes: int = KEPT_BYTES) -> None:
-        self._db, self._kept_bytes, self._outbox = db, kept_bytes, MedianOutbox()
+    def __init__(self, db: sqlite3.Connection, kept_bytes: int = KEPT_BYTES, turn_s: float = 0) -> None:
+        self._db, self._kept_bytes, self._outbox = db, kept_bytes, MedianOutbox(turn_s=turn_s)
         for statement in _SCHEMA.split(";"):
             db.execute(statement)
         self._named: tuple[Site, NDArray[np.int64]] | None = None
@@ -188,7 +189,8 @@ class MedianBook:
             if digest not in outbox.batches:
                 (body,) = db.execute("SELECT body FROM median_batches WHERE digest = ?", (digest,)).fetchone()
                 outbox.add([msgpack.decode(body, type=MedianBatch)])
-        return outbox.due(now_s)
+        outbox.hear(leader)
+        return outbox.due(time.monotonic())
 
 
 def _cells(body: bytes | None, width: int) -> NDArray[np.void]:

@@ -1,22 +1,27 @@
 """The batches that a peer has made and the stations have yet to save. No I/O."""
 
-import math
 from collections.abc import Iterable
 from itertools import islice
 from typing import Final
 
 from oddspan.protocol.medians import MedianBatch
+from oddspan.protocol.messages import StationToGateway
 
 WINDOW: Final = 4
 """So many batches are under way at a time."""
-REPEAT_S: Final = 5.0
+REPEAT_S: Final = 5.0, 60.0
+"""The first wait for a receipt, and the longest. Each is twice the last, so as not to swamp a busy leader."""
 
 
 class MedianOutbox:
-    def __init__(self, batches: Iterable[MedianBatch] = ()) -> None:
+    """Times are seconds of a steady clock. It sends a batch no sooner than `turn_s` after it first could."""
+
+    def __init__(self, batches: Iterable[MedianBatch] = (), turn_s: float = 0) -> None:
         self.batches: dict[bytes, MedianBatch] = {}
         """By digest, the oldest first."""
-        self._sent_s: dict[bytes, float] = {}
+        self._turn_s, self._term = turn_s, -1
+        self._waits: dict[bytes, tuple[float, float]] = {}
+        """By digest, when it is next sent, and how long it then waits."""
         self.add(batches)
 
     def add(self, batches: Iterable[MedianBatch]) -> None:
@@ -24,13 +29,21 @@ class MedianOutbox:
 
     def due(self, now_s: float) -> list[MedianBatch]:
         """To be sent now."""
-        first = islice(self.batches, WINDOW)
-        digests = [each for each in first if abs(now_s - self._sent_s.get(each, -math.inf)) >= REPEAT_S]
-        self._sent_s |= dict.fromkeys(digests, now_s)
-        return [self.batches[each] for each in digests]
+        due = []
+        for digest in islice(self.batches, WINDOW):
+            due_s, wait_s = self._waits.setdefault(digest, (now_s + self._turn_s, REPEAT_S[0]))
+            if due_s <= now_s:
+                self._waits[digest] = now_s + wait_s, min(2 * wait_s, REPEAT_S[1])
+                due.append(self.batches[digest])
+        return due
+
+    def hear(self, reply: StationToGateway) -> None:
+        """A new leader has none of them."""
+        self.forget(reply.archived)
+        if reply.leads and reply.term not in (None, self._term):
+            self._term, self._waits = reply.term or 0, {}
 
     def forget(self, digests: Iterable[bytes]) -> None:
-        """Those of a receipt."""
         for digest in digests:
             self.batches.pop(digest, None)
-            self._sent_s.pop(digest, None)
+            self._waits.pop(digest, None)

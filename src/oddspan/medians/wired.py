@@ -24,6 +24,8 @@ from oddspan.site.model import Site
 FILE: Final = "medians.sqlite"
 UNDATED_ROUNDS: Final = 20
 """So many wait for the stations to date a round of their clock. Then this machine's clock dates them."""
+TURN_S: Final = 0.25
+"""Gateways send so long after each other, as all end a block at once. 10,000 then take 40 minutes."""
 WAITING_READINGS: Final = 1 << 24
 """While the disk fails, so many wait in memory."""
 _DAMAGED: Final = sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB
@@ -48,7 +50,8 @@ class TakenRound(NamedTuple):
 class GatewayMedians:
     """Any thread may call it."""
 
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, row: int = 0) -> None:
+        self._turn_s = row * TURN_S
         self._path, self._thread = folder / FILE, Threads("medians")
         self._opened: tuple[sqlite3.Connection, MedianBook] | None = None
         self._trouble = Trouble(f"{self._path} can be written again")
@@ -122,7 +125,7 @@ class GatewayMedians:
         db = sqlite3.connect(self._path)
         try:
             db.executescript("PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL")
-            return db, MedianBook(db)
+            return db, MedianBook(db, turn_s=self._turn_s)
         except BaseException:
             db.close()
             raise

@@ -3,9 +3,10 @@
 A real sensor's slot clock tells it the date. Here rounds are dated by a file, or stand still while no host
 runs, so the medium tells a sensor that has the slot clock in which block its round lies.
 
-Twice the host reads the sensors' flash out by cable, as the radios have no time for it: when the readings
-end, and each day of a file whose records are slower than the rounds. Such a file plays a day in minutes.
-The radios still carry a day's medians in each day of their own time, so the meters show a real mesh's cost.
+The host reads a sensor's flash out by cable where the radios get no time for it: when the readings end, when
+an installer retires or rewrites it, and after each day of a file whose records are slower than the rounds.
+Such a file plays a day in minutes. The radios still carry a day's medians in each day of their own time,
+so the meters show a real mesh's cost.
 """
 
 from collections.abc import Iterable, Iterator, Mapping

@@ -214,6 +214,9 @@ class Medium:
 
     def _revise(self, change: WorldChange, slot: int) -> None:
         world = change.world
+        self._read_out(
+            [each for each in self._sensors if each.number in world.flash or each.number in world.retired]
+        )
         for node in self._nodes.values():
             if node.firmware and (node.number in world.flash or node.number in world.retired):
                 self._cut_power(node, slot)
@@ -231,6 +234,14 @@ class Medium:
         for node in self._nodes.values():
             if not node.firmware and self._has_supply(node):
                 self._boot(node, slot)
+
+    def _read_out(self, sensors: list[Node], is_last: bool = False) -> None:
+        """Their medians, before their flash is lost. One that is off is booted for it."""
+        world, own = self.world, (node for node in sensors if node.number not in self.world.retired)
+        if world.medians and sensors:
+            world.medians.read_out(
+                ((n.number, n.firmware or world.boot(n.number, n.flash)) for n in own), is_last
+            )
 
     def _boot(self, node: Node, slot: int, installed: bool = False) -> None:
         node.has_clock = installed or node.inbox is not None
@@ -302,9 +313,7 @@ class Medium:
                     neighbour.cap = NEVER
                 self._publish(2 * slot + 2, patient=True)
         self._close_round(end)
-        if medians := self.world.medians:
-            boot = self.world.boot
-            medians.read_out(((n.number, n.firmware or boot(n.number, n.flash)) for n in self._sensors), True)
+        self._read_out(self._sensors, is_last=True)
         border.close()
         self.finished = True
 

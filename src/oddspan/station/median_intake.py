@@ -2,11 +2,16 @@
 
 import math
 from collections.abc import Callable
+from itertools import islice
+from typing import Final
 
 from oddspan.errors import DecodeError
 from oddspan.protocol.medians import MedianBatch
 from oddspan.protocol.messages import GatewayToStation
 from oddspan.site.history import History
+
+_PEERS_AT_ONCE: Final = 8
+"""Those that came first. Asking for thousands in each step would hold up the verdicts."""
 
 
 class MedianIntake:
@@ -28,7 +33,7 @@ class MedianIntake:
 
     def tend(self, offer: Callable[[MedianBatch], bool]) -> None:
         """`offer` is that of `MedianSaver`."""
-        for peer, batches in [*self._unsaved.items()]:
+        for peer, batches in [*islice(self._unsaved.items(), _PEERS_AT_ONCE)]:
             for digest in [digest for digest, batch in batches.items() if offer(batch)]:
                 self.receipts.setdefault(peer, []).append(digest)
                 del batches[digest]

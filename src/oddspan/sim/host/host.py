@@ -129,7 +129,7 @@ class Host(ABC):
     def _reply(self, station: str, reply: StationToHost) -> None:
         if any(gateway not in self._gateways for gateway, _, _ in reply.words):
             raise DecodeError("words for another host's gateway")
-        self._medians.outbox.forget(reply.archived)
+        self._medians.outbox.hear(reply)
         self._hear_station(station, reply)
         self._wake.set()
 
