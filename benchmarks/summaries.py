@@ -24,6 +24,7 @@ from oddspan.detect.cost import MEAN_BYTE_UC
 from oddspan.detect.query import ChannelQuery
 from oddspan.detect.summary import decode_summary, encode_summary, merge, summarize
 from oddspan.site.load import load_site
+from oddspan.station.lockstep_alarms import LockstepAlarms
 from oddspan.station.watcher import Watcher
 
 WARMUP = 40
@@ -72,6 +73,8 @@ def measure(options, source):
             mesh = PaperMesh(channels, channel_of)
             (trunk,) = mesh.gateways = [Trunk(0, mesh.channel_of, mesh.home, 1)]
             trunk.pass_uc, mesh.conductor.watcher = options.pass_uc, site and Watcher(site)
+            if site:
+                mesh.conductor.watcher.alarms = LockstepAlarms()
             for number, steps in enumerate(table):
                 decision = mesh.play(steps)
                 inexact += decision.status != "complete"

@@ -8,6 +8,7 @@ from oddspan.sim.local import rare_collections
 from oddspan.sim.medium import Medium
 from oddspan.sim.share import Share, Staging
 from oddspan.site.history import History
+from oddspan.station.lockstep_alarms import LockstepAlarms
 from oddspan.station.succession import Succession
 
 
@@ -17,6 +18,7 @@ def played_by_the_clock(site, *events, seed=0):
     share = Share(site, Staging("detector", 1, 0, False, seed, None, 0, list(events)))
     medium = Medium(share.with_flash(share.installer.commission()))
     station, decisions, answers = Succession(history, share.settings, lockstep=False), [], []
+    station.alarms = LockstepAlarms()  # No index runs here.
     station.lead(1, 0)
     with rare_collections(site.sensors):
         while not medium.finished:

@@ -12,6 +12,7 @@ from oddspan.net.config import host_index, host_name
 from oddspan.protocol.kept import Content, KeptRevisions
 from oddspan.sim.host import host, paced
 from oddspan.station import port_thread
+from oddspan.station.lockstep_alarms import LockstepAlarms
 from oddspan.station.revisions import Revisions
 
 
@@ -171,6 +172,12 @@ class SimulatedPortServer(port_thread.PortThread):
             if reply.term is not None and reply.clock is not None:
                 require(reply.clock // self._round_slots >= last, "a host is left behind the log's end")
         super()._answer(replies, faults, endpoint)
+
+    def _follow_log(self, status):
+        """No index runs here, to tell it whom to watch."""
+        station = self.port_server._conductor
+        station.alarms = station.alarms or LockstepAlarms()
+        super()._follow_log(status)
 
     def wake(self):
         self._due_s = 0.0

@@ -6,7 +6,7 @@ from collections import deque
 
 from msgspec import structs
 
-from oddspan.alarms.rules import Tracker
+from oddspan.alarms.events import Rise
 from oddspan.history.fetches import Fetches
 from oddspan.log.decision import Decision
 from oddspan.log.fetches import Pieces, Request
@@ -32,10 +32,7 @@ class FetchDispatcher:
         """The notes that it has made itself."""
         self._guests: dict[int, list[int]] = {}
         """By gateway, as in its last Answer."""
-        self._fetches, self._tracker = (
-            Fetches(),
-            Tracker() if lockstep and follows_revisions(protocol) else None,
-        )
+        self._fetches, self._decides = Fetches(), lockstep and follows_revisions(protocol)
         """The rivals fetch nothing, so that they pay for nothing but their own scheme."""
 
     def hear(self, answer: Answer) -> None:
@@ -59,10 +56,10 @@ class FetchDispatcher:
                     wanted[code] = wanted.get(code, []) + served
         return structs.replace(finish, wanted=wanted) if wanted else finish
 
-    def follow(self, decision: Decision, site: Site) -> None:
-        if not (self._tracker and self.recorded) or decision.round < self._tracker.rounds:
+    def follow(self, decision: Decision, site: Site, rises: list[Rise]) -> None:
+        if not (self._decides and self.recorded):
             return
-        number, rises = decision.round, self._tracker.take(decision, site).raised
+        number = decision.round
         self._fetches.expire(number, site)
         for pieces in self._fetches.pieces([*self.offers.values()], number, site):
             self.add(pieces)

@@ -18,6 +18,7 @@ from oddspan.site.history import History
 from oddspan.station.conductor import KEPT_ROUNDS, Word
 from oddspan.station.deputies import Deputies
 from oddspan.station.fetch_dispatcher import FetchDispatcher
+from oddspan.station.lockstep_alarms import LockstepAlarms
 from oddspan.station.setup import conductor_for
 
 
@@ -28,6 +29,7 @@ class Succession:
         self.wanted: Wanted | None = None
         """For the watch list. Any thread may set it."""
         self.fetch_dispatcher = FetchDispatcher(settings.protocol, lockstep)
+        self.alarms = LockstepAlarms() if lockstep and settings.protocol != "classic" else None
         self.answered = 0
         """The latest slot in which an Answer was sent."""
         self._history, self._settings, self._lockstep = history, settings, lockstep
@@ -143,11 +145,13 @@ class Succession:
         while True:
             later = (first for revision, first in self._firsts().items() if revision > self._site.revision)
             if self._conductor.watcher:
-                self._conductor.watcher.told = self.wanted
+                self._conductor.watcher.told, self._conductor.watcher.alarms = self.wanted, self.alarms
             said, decided = self._conductor.drain(until=min(later, default=None))
             words += said if bare else self.instruct(said)
             for decision in map(self._published, decided):
-                self.fetch_dispatcher.follow(decision, self._site)
+                if self.alarms:
+                    rises = self.alarms.rises(decision, self._site)
+                    self.fetch_dispatcher.follow(decision, self._site, rises)
                 decisions.append(decision)
             if (revision := self._in_force()) <= self._site.revision:
                 return words, decisions
@@ -177,6 +181,8 @@ class Succession:
         self.leave_slack(slack_slots)
         if before and self._conductor.watcher:
             self._conductor.watcher.succeed(before)
+        elif self.alarms:
+            self.alarms = LockstepAlarms()  # Its rules cannot go back.
         self._conductor.lead(self._lead, number)
         for gateway in range(self._site.gateways):
             if not (gateway in self._up and self._has(gateway)):

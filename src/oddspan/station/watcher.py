@@ -12,14 +12,13 @@ from typing import Final
 
 from msgspec import structs
 
-from oddspan.alarms import watched
-from oddspan.alarms.rules import Tracker
 from oddspan.api.backend import Wanted
 from oddspan.detect.cost import ChannelState
 from oddspan.detect.query import HIGHEST, NAMES, Lane, Query
 from oddspan.detect.watch import Watch
 from oddspan.log.decision import Decision, Ranges
 from oddspan.site.model import Site
+from oddspan.station.lockstep_alarms import LockstepAlarms
 
 PATIENCE_ROUNDS: Final = 24
 """How long a change that is not pressing waits for a new plan to ride with."""
@@ -30,9 +29,10 @@ REST_ROUNDS: Final = 4
 class Watcher:
     def __init__(self, site: Site) -> None:
         self.told: Wanted | None = None
-        """From the saved alarms and pins; any thread may set it. Without it, its own decisions say."""
-        self.tracker = Tracker()
-        """Of its own decisions."""
+        """From the saved alarms and pins; any thread may set it."""
+        self.alarms: LockstepAlarms | None = None
+        """Asked where nobody tells it."""
+        self._has_reviewed = False
         self._site = site
         self._watches: list[Watch] = [()] * site.lane_count
         self._plan: Query | None = None
@@ -47,13 +47,13 @@ class Watcher:
 
     def succeed(self, before: "Watcher") -> None:
         """Carries on from the watcher under an earlier revision."""
-        self.tracker, self._due = before.tracker, before._due | before._held()
-        self._inherited = before._inherited
+        self._due = before._due | before._held()
+        self._inherited, self._has_reviewed = before._inherited, before._has_reviewed
 
     def adopt(self, held: Query) -> Query:
         """Takes over the list that the mesh holds, and returns the plan without it."""
         self._watches = [lane.watch for lane in held.lanes]
-        if not self.tracker.rounds:
+        if not self._has_reviewed:
             self._inherited = sorted(self._held() | self._due)
         self._plan = Query(tuple(replace(lane, watch=()) for lane in held.lanes))
         return self._plan
@@ -75,10 +75,7 @@ class Watcher:
 
     def review(self, decision: Decision, scenes: Sequence[ChannelState], plan: Query) -> None:
         """At the end of a round, with the plan that is about to go out."""
-        if self.told is None and decision.round >= self.tracker.rounds:
-            channels = [decision.channels[lane] for lane in self._site.lanes]
-            self.tracker.take(structs.replace(decision, channels=channels), self._site)
-        wanted = self.told or watched.wanted(self._site, self.tracker, self._inherited)
+        wanted, self._has_reviewed = self.told or self._untold(decision), True
         before = self._held() | self._due
         if wanted.outdated:
             kept = [*dict.fromkeys([*sorted(wanted.pinned), *sorted(before), *wanted.sensors])]
@@ -99,6 +96,14 @@ class Watcher:
         self._rest = REST_ROUNDS if plan == self._plan else self._rest
         self._plan, self._waited = plan, 0
         self._watches = [*map(_with_guesses, self._by_lane(sensors), scenes, plan.lanes)]
+
+    def _untold(self, decision: Decision) -> Wanted:
+        site, inherited = self._site, frozenset(self._inherited)
+        if self.alarms is None:
+            return Wanted(tuple(self._inherited), inherited, inherited)
+        channels = [decision.channels[lane] for lane in site.lanes]
+        own = structs.replace(decision, channels=channels, revision=site.revision)
+        return self.alarms.wanted(own, site, self._inherited)
 
     def _held(self) -> set[int]:
         return {sensor for watch in self._watches for sensor, _ in watch}
