@@ -7,8 +7,8 @@ import time
 import numpy as np
 import pytest
 
-from harness.processes import assert_exact, kill, until
-from harness.sites import random_site
+from harness.processes import assert_exact, kill, oddspan, until
+from harness.sites import edit_site, random_site
 from harness.web.pagers import Manager
 from harness.web.receiver import changes, handled, receiving
 
@@ -139,13 +139,18 @@ def test_an_alertmanager_alone_is_told_of_a_crack_while_nothing_can_be_saved(tmp
     assert any(each["labels"]["alarm"].startswith("outlier-2-") for each in manager.firing())
 
 
-def test_a_station_on_an_empty_folder_pages_a_crack_while_the_others_are_down(tmp_path, processes):
+@pytest.mark.parametrize("revised", [False, True], ids=["as it began", "revised"])
+def test_a_station_on_an_empty_folder_pages_a_crack_while_the_others_are_down(tmp_path, processes, revised):
     def unsaved():
         return [each["labels"] for each in manager.firing() if "unsaved" in each["annotations"]]
 
     site, manager = opening_crack(tmp_path), Manager(processes, tmp_path).start()
     _, cluster = processes.up(site, tmp_path / "data", "--speed", 60, "--alertmanager", manager.url)
     saved = processes.rounds(url := cluster["c"]["url"], at_least=5)
+    if revised:
+        edit_site(site.folder, site.folder, toml={"[channels": "[alarms]\noff_rounds = 9\n[channels"})
+        assert oddspan("revise", site.folder, "--to", url, "--yes").returncode == 0
+        until(lambda: processes.rounds(url)[-1]["revision"] == 1)
     for name in "abc":
         kill(cluster[name])
     shutil.rmtree(cluster["c"]["data"])

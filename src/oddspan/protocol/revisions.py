@@ -27,6 +27,8 @@ AHEAD_S: Final = 2.0
 """The leader's partner may tell a peer of a revision a moment before the leader has read it."""
 LENDING_S: Final = 5.0
 """After so long without a batch, a station asks whichever peer is next."""
+FROM_THE_START: Final = 0, b"none"
+"""What a station without a log `wants`. No digest is so short."""
 
 
 def slim(revisions: Sequence[SiteRevision], number: int) -> SiteRevision:
@@ -69,7 +71,14 @@ def lent(history: History, reply: StationToGateway) -> list[SiteRevision]:
     """What a peer with this history owes that station."""
     if reply.wants and history.has(*reply.wants):
         return list(_batch(history.revisions, reply.wants[0] + 1))
-    return []
+    return [history.revisions[0]] if reply.wants == FROM_THE_START else []
+
+
+def beginning(history: History, report: GatewayToStation) -> History | None:
+    """Revision 0 of that peer's log, if it has lent that or has this history's. Raises DecodeError."""
+    if report.revisions and report.revisions[0].number == 0:
+        return _taken(history, report.revisions[0])
+    return history if report.revision == 0 and history.has(0, report.digest) else None
 
 
 @dataclass

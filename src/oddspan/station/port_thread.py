@@ -4,6 +4,7 @@ import asyncio
 import math
 from collections import deque
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 from time import time as wall_s
 from typing import Final
@@ -18,8 +19,10 @@ from oddspan.log.election import Lease
 from oddspan.log.status import ReplicaStatus
 from oddspan.net.config import Cluster, peer_index
 from oddspan.net.transport import Endpoint, Handler, is_crowded
+from oddspan.protocol.hostlink import StationToHost
 from oddspan.protocol.messages import LAST_RESORT, GatewayToStation, StationToGateway, stage
 from oddspan.protocol.names import FIRST_CLOCK, RoundName
+from oddspan.protocol.revisions import FROM_THE_START, LENDING_S, beginning
 from oddspan.runtime.steady import steady_s
 from oddspan.settings.limits import MAX_ROUNDS
 from oddspan.site.model import Site
@@ -58,6 +61,8 @@ class PortThread(Worker):
         """When it last took a step, and when it last did after a pause."""
         self._reports: deque[tuple[int, GatewayToStation | None, float, float]] = deque()
         """Each with its peer and its arrival by both clocks. None stands for a lost connection."""
+        self._asked_s, self._asking = -math.inf, list[tuple[int, StationToGateway]]()
+        """When it last asked a peer for revision 0, and that question until it is sent."""
         pair.subscribers.append(self.wake)
 
     def _down(self, peer: str) -> None:
@@ -136,20 +141,39 @@ class PortThread(Worker):
         return is_unable and not status.duty and self._pair.alone_s > HUNG_S
 
     def _judge_without_log(self, status: ReplicaStatus) -> bool:
-        """Returns whether it does. The site folder stands in for revision 0 of the first gateway's log."""
-        history = self._pair.revisions.known
+        """Returns whether it does. It goes by the log of the first gateway whose revision 0 it knows."""
         if status.identity or self._cluster.lockstep or not self._is_last_resort(status):
             return False
+        revisions = self._pair.revisions
         for _ in range(len(self._reports)):
-            _, report, *_ = arrival = self._reports.popleft()
-            if report is None or (report.log and (report.revision or history.has(0, report.digest))):
+            peer, report, *_ = arrival = self._reports.popleft()
+            if report and report.log and not self.port_server.revision_interval.log:
+                self._begin_with(peer, report)
+            is_known = report and report.log and (report.revision or revisions.known.has(0, report.digest))
+            if report is None or is_known:
                 self._reports.append(arrival)
-                if report and not self.port_server.revision_interval.log:
-                    self._pair.judges_without_log = True
-                    self.port_server.revision_interval = RevisionInterval(
-                        report.log, age_s=math.inf, outdated=True, lost=True
-                    )
         return bool(self.port_server.revision_interval.log)
+
+    def _begin_with(self, peer: int, report: GatewayToStation) -> None:
+        """The site folder may have been revised, so it asks for revision 0 unless the digest shows that."""
+        history = None
+        with suppress(DecodeError):
+            history = beginning(self._pair.revisions.known, report)
+        if history:
+            self._pair.revisions.known, self._pair.judges_without_log = history, True
+            self._renew(history.sites[0])
+            self.port_server.revision_interval = RevisionInterval(
+                report.log, age_s=math.inf, outdated=True, lost=True
+            )
+        elif steady_s() > self._asked_s + LENDING_S:
+            reply = StationToGateway if self._cluster.gateways else StationToHost
+            self._asked_s, self._asking = steady_s(), [(peer, reply(log=report.log, wants=FROM_THE_START))]
+
+    def _renew(self, first: Site) -> None:
+        """A port server is made for one revision 0."""
+        if first is not self._site:
+            self._site, name = first, self._pair.replica_node.status.name
+            self.port_server = PortServer(self._cluster, first, name)
 
     def _follow_revisions(self) -> bool:
         """Returns whether the log has said what the site is. A run waits for all of its revisions."""
@@ -158,11 +182,7 @@ class PortThread(Worker):
         history = self._pair.revisions.tend(horizon, cluster.site_revision)
         if history is None or (cluster.lockstep and any(True for _ in history.unplayed())):
             return False
-        if history.sites[0] is not self._site:
-            self._site, self.port_server = (
-                history.sites[0],
-                PortServer(cluster, history.sites[0], status.name),
-            )
+        self._renew(history.sites[0])
         if self._followed != (len(history.revisions), status.revision):
             self._followed = len(history.revisions), status.revision
             self.port_server.follow(history, status.revision)
@@ -178,7 +198,8 @@ class PortThread(Worker):
         if not ((has_log := self._follow_revisions()) or self._judge_without_log(replica_node.status)):
             if not self._cluster.lockstep:  # There, no report is ever repeated.
                 self._reports.clear()
-            return None
+            asking, self._asking = self._asking, []
+            return partial(self._answer, asking, []) if asking else None
         port_server, status = self.port_server, replica_node.status
         if has_log:
             port_server.placer.follow(replica_node.reader, status)
