@@ -4,7 +4,6 @@ import numpy as np
 import pytest
 
 from harness.feeds import wired_site
-from harness.known import known_issue, symptom
 from harness.web.fake import decide, decide_exactly, served
 from harness.web.helpers import eventually, get, http
 from oddspan.web.uncompared import UncomparedSensors
@@ -122,7 +121,6 @@ def test_late_verdicts_count_in_whether_a_gauge_is_compared(begin, warnings, in_
         assert len(warnings(cluster)) == count
 
 
-@known_issue("the wait takes no account of how late the channel's other readings usually come")
 def test_gauges_that_are_compared_at_each_upload_get_no_warning_before_the_next(begin, warnings):
     with begin() as cluster:
         play(cluster, 6 * PACE, lambda number: together(number)[:2])
@@ -130,6 +128,8 @@ def test_gauges_that_are_compared_at_each_upload_get_no_warning_before_the_next(
             cluster.save_late(verdict(cluster, number, ALL))
         assert warnings(cluster) == []
         play(cluster, 6 * PACE, lambda number: together(number)[:2])
-        found = warnings(cluster)
-    with symptom():
-        assert not found
+        assert warnings(cluster) == []
+        for number in range(6 * PACE + 1, 12 * PACE, PACE):
+            cluster.save_late(verdict(cluster, number, ALL[2:]))
+        (warning,) = warnings(cluster)
+        assert "on H1, H2:" in warning

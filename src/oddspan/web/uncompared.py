@@ -2,6 +2,9 @@
 
 Unless a feed saves every value, a reading is compared only within its own round. So where slow sensors report
 in turn, their channel can be `too_few` for ever, and `due_seconds` excuses those that are missing.
+
+A late logger may yet bring the others. So a sensor is named only once more than k of its channel have
+reported since its first reading that was not compared.
 """
 
 import asyncio
@@ -42,6 +45,8 @@ class _Uncompared(NamedTuple):
     """The rounds between them. A gap counts as no more than the sensor's interval."""
     saved_at: int
     """The log's length in rounds at the last."""
+    since: int
+    """How many verdicts had been taken before the first."""
 
 
 class UncomparedSensors:
@@ -49,6 +54,8 @@ class UncomparedSensors:
         self._backend, self._watch = backend, watch
         self._rounds = self._late = 0
         self._sensors: dict[int, _Uncompared] = {}
+        self._taken, self._read_in = 0, np.zeros(0, np.int64)
+        """How many verdicts it has taken; and by sensor, how many up to the last with its reading."""
         self._waited: dict[int, int] = {}
         """As of the last time that it had read the whole log. The event loop reads only this."""
 
@@ -81,8 +88,17 @@ class UncomparedSensors:
                 with suppress(StoreError, Unavailable):
                     while (self._rounds, self._late) != (rounds, late):
                         await asyncio.to_thread(self._advance, self._backend.site, rounds, late)
-                    self._waited = {sensor: each.waited for sensor, each in self._sensors.items()}
+                    self._waited = await asyncio.to_thread(self._waited_in_vain, self._backend.site)
             await self._watch.next_round_or_tick()
+
+    def _waited_in_vain(self, site: Site) -> dict[int, int]:
+        found, read_in = {}, self._read_in[: site.sensors]
+        for index in _patience(site):
+            sensors = np.flatnonzero(site.channel_of[: len(read_in)] == index)
+            enough = np.sort(read_in[sensors])[::-1][site.channels[index].k :].max(initial=0)
+            for sensor in self._sensors.keys() & sensors.tolist():
+                found[sensor] = self._sensors[sensor].waited * (self._sensors[sensor].since < enough)
+        return found
 
     def _advance(self, site: Site, rounds: int, late: int) -> None:
         """Takes one batch, on the way to so many rounds and late verdicts."""
@@ -124,13 +140,17 @@ class UncomparedSensors:
             covered = covered._replace(judged=covered.read)
         self._sensors = {n: each for n, each in self._sensors.items() if not is_among(n, covered.judged)}
         for sensor in members(without(covered.read, covered.judged)):
-            tick, waited = verdict.tick, 0
+            tick, waited, since = verdict.tick, 0, self._taken
             if before := self._sensors.get(sensor):
-                waited = before.waited
+                waited, since = before.waited, before.since
                 if before.clock == verdict.clock:
                     tick = max(tick, before.tick)
                     waited += min(tick - before.tick, value_at(sensor, slow) or 1)
-            self._sensors[sensor] = _Uncompared(verdict.clock, tick, waited, saved_at)
+            self._sensors[sensor] = _Uncompared(verdict.clock, tick, waited, saved_at, since)
+        self._taken += 1
+        self._read_in = np.pad(self._read_in, (0, max(site.sensors - len(self._read_in), 0)))
+        for start, stop in covered.read:
+            self._read_in[start:stop] = self._taken
 
 
 @lru_cache(4)
