@@ -1,4 +1,4 @@
-# Open: shelves and works of 0.2.0 on elapsed times need the readings
+# A limit: shelves and works of 0.2.0 on elapsed times need the readings
 
 **Found by.** A model testing the upgrade.
 
@@ -8,9 +8,9 @@ had. An export of its backup had none.
 **Cause.** Version 0.2.0 counted these actions by the readings' interval, and saved it neither in them nor in the rounds' times.
 Without the file, they are counted by `round_seconds`.
 
-**Test.** `test_a_conversion_beside_a_file_of_another_interval_keeps_a_shelf_s_end`, a known issue.
+**Test.** `test_a_conversion_counts_a_shelf_of_0_2_0_by_the_file_beside_it`. The manual states the limit as a step of the upgrade.
 
-**Why it is open.** No fix is possible for a backup from before the upgrade. Two files with the same records, an hour and a minute apart, give the
+**Why it stays.** No fix is possible for a backup from before the upgrade. Two files with the same records, an hour and a minute apart, give the
 same rounds and notes, yet 0.2.0 ended their shelves in different rounds. Counting by `round_seconds` everywhere would make all agree,
 but would move events that 0.2.0 has delivered.
 
