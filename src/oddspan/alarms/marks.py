@@ -376,7 +376,7 @@ class Courses(Struct, omit_defaults=True):
             told = (part for part in course.spells(LONG) if any(each.is_mark for each in part))
             course.forget([each for part in told for each in part])
             course.fallen, course.shown, course.marks = [], [], []
-            course.last_mark, course.is_stale = None, True
+            course.last_mark, course.count, course.is_stale = None, 0, True
 
     def settle(self) -> None:
         """For new delays, which must make no news of listings that had come to rest."""
