@@ -19,6 +19,7 @@ from oddspan.alarms.events import Shelf, StoredAction
 from oddspan.alarms.notes import Act
 from oddspan.alarms.panel import Panel
 from oddspan.alarms.rules import Tracker
+from oddspan.alarms.runs import Runs
 from oddspan.alarms.watched import wanted
 from oddspan.log.values import Value
 from oddspan.site.load import load_site
@@ -274,10 +275,9 @@ def test_damage_during_a_large_revision_alarms_once_the_letters_are_through_or_h
 
 
 def test_an_incomplete_round_that_heard_a_sensor_ends_its_absence(tmp_path):
-    site, tracker = small_site(tmp_path), Tracker()
-    tracker.take(decide(site, 0, unreached=[(4, 5)]), site)
-    tracker.take(decide(site, 1, status="incomplete"), site)
-    (run,) = tracker.ended
+    site, runs = small_site(tmp_path), Runs()
+    runs.take(decide(site, 0, unreached=[(4, 5)]), site)
+    (run,) = runs.take(decide(site, 1, status="incomplete"), site)
     assert run == ("unreached", 4, 5, 0, 0)
 
 

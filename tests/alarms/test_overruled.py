@@ -134,28 +134,10 @@ def test_a_second_failure_pages_after_a_shelf_that_ran_out_under_other_rules(tmp
 
 
 def save_a_checkpoint_without_counts(log):
-    """As a station of 0.4.0 does, each time that the saved events have overruled it."""
+    """As 0.4.0 did, whose checkpoints know no chronology."""
     found = save_findings(log)
     memory = replace(found.memory, panel=Panel(Tracker(log.tip.rounds)))
     log.save_note(*as_notes(Findings(found.progress.filed.mark, memory.mark, [], memory.checkpoint())))
-
-
-@pytest.mark.parametrize(
-    ("alarm", "made_up"),
-    [
-        ("outlier-4-2", {"outliers": [4]}),
-        ("unreached-9", {"unreached": [(4, 5)]}),
-        ("no_reading-9", {"no_reading": [(4, 5)]}),
-    ],
-)
-def test_a_station_of_the_last_release_that_keeps_being_overruled_delays_no_alarm(tmp_path, alarm, made_up):
-    log = Log(small_site(tmp_path))
-    save_more_findings(log)
-    for _ in range(6):
-        log.save(**made_up, times=2)
-        if not save_findings(log).open_alarms():
-            save_a_checkpoint_without_counts(log)
-    assert [each.id for each in save_findings(log).open_alarms()] == [alarm]
 
 
 @pytest.mark.parametrize("kind", ["unreached", "no_reading"])
@@ -169,7 +151,7 @@ def test_an_absence_that_the_saved_events_lack_rises_in_the_next_round(tmp_path,
 
 @pytest.mark.parametrize("first_tick", [0, 500])
 def test_a_backlog_from_before_the_last_release_s_checkpoint_raises_only_what_its_rounds_lacked(
-    tmp_path, monkeypatch, first_tick
+    tmp_path, first_tick
 ):
     def verdict(number, **made_up):
         time_ms = 1000 * (int(START.timestamp()) + 30 * number)
@@ -183,7 +165,6 @@ def test_a_backlog_from_before_the_last_release_s_checkpoint_raises_only_what_it
     act(log, "outlier-4-4", reset=True)
     log.save(verdict(20).numbered(20))
     save_a_checkpoint_without_counts(log)
-    monkeypatch.setattr(index, "CHECKPOINT_ROUNDS", 21)
     for number in range(2, 6):
         log.save_late(verdict(number, outliers=[4, 6]))
     assert [each.id for each in save_findings(log).open_alarms()] == ["outlier-6-20"]

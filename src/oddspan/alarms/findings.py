@@ -78,7 +78,7 @@ class Findings(Struct, frozen=True, array_like=True, omit_defaults=True, tag=20)
     delivered: int | None = None
     """How far an earlier release had numbered its deliveries, and how far they were accepted."""
     keeps_counts: bool = False
-    """Its release keeps its counts when the saved events overrule it. That of 0.4.0 begins them anew."""
+    """Only 0.4.1 sets or reads it."""
     state: bytes | None = None
     """The `checkpoint` of 0.5.0 and later. A station of 0.4.1 reads past it, as it could not use it."""
 

@@ -115,8 +115,6 @@ class Incident(Struct, array_like=True):
 class LimitAlarms(Struct, omit_defaults=True):
     incidents: dict[str, Incident] = field(default_factory=dict)
     """By id, the oldest first."""
-    counts: Counts = field(default_factory=dict)
-    """Only earlier releases kept these. They become tracks."""
     tracks: dict[LimitName, Tracks] = field(default_factory=dict)
     now: ByLimit = field(default_factory=dict)
     """The sensors that were beyond each limit when last covered."""

@@ -24,7 +24,7 @@ from oddspan.alarms.latch import UNHEEDED, Condition, Latch, LatchNews, LogPlace
 from oddspan.alarms.limits import Incident, LimitAlarms
 from oddspan.alarms.marks import LONG
 from oddspan.alarms.outliers import NOT_BACK, OutlierAlarms
-from oddspan.alarms.runs import ListRun, RunKind, Runs
+from oddspan.alarms.runs import RunKind, Runs
 from oddspan.alarms.stretches import (
     common,
     joined,
@@ -71,8 +71,6 @@ class Tracker(Struct, omit_defaults=True):
     timers: dict[AlarmKind, Timers] = field(default_factory=dict)
     """Of the sensors that are in a shared alarm."""
     runs: Runs = field(default_factory=Runs)
-    ended: list[ListRun] = field(default_factory=list)
-    """The runs that the last round ended."""
     outliers: OutlierAlarms = field(default_factory=OutlierAlarms, name="apart")
     """The checkpoints of 0.4 have other rules' memory under this field's own name."""
     limits: LimitAlarms = field(default_factory=LimitAlarms)
@@ -124,7 +122,7 @@ class Tracker(Struct, omit_defaults=True):
             for revised in site.revisions_after(self.revision):
                 self._revise(revised, step)
             excused = self.excused_sensors = self.schedule.take(decision, site)
-            self.ended = self.runs.take(decision, site)
+            self.runs.take(decision, site)
         instant, latest = self.chronology.place(decision, site, late), latest or site
         verdict = self.outliers.read(decision, site, latest, instant, self.round, late)
         at = self.chronology.take(verdict.decision, site, instant, late)
@@ -345,16 +343,12 @@ class Tracker(Struct, omit_defaults=True):
         """Its alarms and counts may come from saved events, or an earlier release. They become tracks."""
         dated = self.schedule.dated
         self.chronology = Chronology(newest, dated[1] if dated and dated[0] == newest else None)
-        for limit, counts in self.limits.counts.items():
-            for start, stop, score in counts:
-                self.limits.tracks.setdefault(limit, Tracks()).begin([(start, stop)], newest + 1, score)
         for incident in self.limits.incidents.values():
             self.limits.hold(incident, newest)
         for kind in COUNTED:
             for start, stop, (alarm, rounds) in self.timers.get(kind, []):
                 self._tracks_of(kind).begin([(start, stop)], newest + 1, rounds, rounds if alarm else None)
             self.timers[kind] = [each for each in self.timers.get(kind, []) if each[2].alarm]
-        self.limits.counts = {}
 
     def _follow_latches(
         self, news: LatchNews, decision: Decision, site: Site, instant: int, place: LogPlace, step: Step

@@ -35,11 +35,9 @@ CREATE TABLE valued (sensor INTEGER, block INTEGER, PRIMARY KEY (sensor, block))
 CREATE TABLE times (block INTEGER PRIMARY KEY, earliest_ms INTEGER, latest_ms INTEGER, undated INTEGER);
 CREATE TABLE turns (round INTEGER PRIMARY KEY, time_ms INTEGER);
 CREATE TABLE last_dated (id INTEGER PRIMARY KEY, round INTEGER, time_ms INTEGER);
-"""
-_SEGMENTS: Final = """
-CREATE TABLE IF NOT EXISTS sheaves (
+CREATE TABLE segments (
     number INTEGER PRIMARY KEY, earliest INTEGER, latest INTEGER, width INTEGER, checksum INTEGER
-)
+);
 """
 _TIMED: Final = """
 INSERT INTO times VALUES (?1, ?2, ?2, ?2 IS NULL) ON CONFLICT (block) DO UPDATE SET
@@ -62,7 +60,6 @@ class Histories:
         """Sensors that are known to be filed under the present block of rounds."""
         self.folder: Path | None = None
         """For the segments. Only a station names one."""
-        db.execute(_SEGMENTS)
         self._due_rows = SEGMENT_ROWS - db.execute(f"SELECT count(*) FROM ({_ROWS})").fetchone()[0]
         self._unwritten = Trouble("sensors' older histories can be written again")
 
@@ -149,16 +146,16 @@ class Histories:
             if lacks_room(folder):  # The log has first call on it.
                 return
             rows = np.fromiter(chain.from_iterable(self._db.execute(_ROWS)), np.int64).reshape(-1, 4)
-            (number,) = self._db.execute("SELECT count(*) FROM sheaves").fetchone()
+            (number,) = self._db.execute("SELECT count(*) FROM segments").fetchone()
             segment = Segment.write(folder, number, rows)
         except OSError as error:
             return self._unwritten.report(failed_write(folder, error), "histories stay in memory meanwhile")
         self._unwritten.end()
-        self._db.execute("INSERT INTO sheaves VALUES (?, ?, ?, ?, ?)", segment)
+        self._db.execute("INSERT INTO segments VALUES (?, ?, ?, ?, ?)", segment)
         self._clear("runs", "valued")
 
     def _segments(self, condition: str, round: int) -> list[Segment]:
-        return [*map(Segment._make, self._db.execute(f"SELECT * FROM sheaves WHERE {condition}", (round,)))]
+        return [*map(Segment._make, self._db.execute(f"SELECT * FROM segments WHERE {condition}", (round,)))]
 
     def _read(self, segment: Segment, sensor: int, tiles: list[int]) -> list[list[int]]:
         try:
@@ -168,7 +165,7 @@ class Histories:
             return rows
         except SegmentLost as error:
             log.error("cannot read %s/%s: %s; filing the histories again", self.folder, segment.number, error)
-            self._clear("runs", "valued", "times", "sheaves")
+            self._clear("runs", "valued", "times", "segments")
             self._runs.rounds, self._runs.open, self._valued, self._due_rows = 0, {}, set(), SEGMENT_ROWS
             raise Unavailable("sensors' histories are being filed again") from error
 

@@ -38,7 +38,7 @@ CHECKPOINT_LISTINGS: Final = 100_000
 A large checkpoint waits for half as many as it has bytes, and so adds under half to what the rounds take.
 """
 
-_VERSION: Final = 46
+_VERSION: Final = 47
 _RECALLED_DELAYS: Final = 8
 """So many times `on_rounds` before an earlier release's checkpoint show how far its counts had got."""
 _NOTES_AT_ONCE: Final = 2048
@@ -77,7 +77,7 @@ class AlarmIndex(Episodes):
             db.close()
             raise Untrusted("it was made for another site or other delays")
         super().__init__(db, known, progress)
-        self._ledger = ledger.FindingTables(db, progress.filed, CHECKPOINT_ROUNDS)
+        self._ledger = ledger.FindingTables(db, progress.filed)
         self._conversion = conversion
         self.converted: Findings | None = None
         """Until the log has them. They are filed at once, as an earlier release has served them already."""

@@ -79,8 +79,7 @@ class Filed(Struct):
 
 
 class FindingTables:
-    def __init__(self, db: sqlite3.Connection, filed: Filed, checkpoint_rounds: int) -> None:
-        self._checkpoint_rounds = checkpoint_rounds
+    def __init__(self, db: sqlite3.Connection, filed: Filed) -> None:
         self._db = db
         self._filed = filed
         self._events: list[tuple[object, ...]] = []
@@ -118,7 +117,7 @@ class FindingTables:
         filed.mark = findings.end
         if findings.state:
             filed.checkpoint, filed.has_marks = (findings.end, findings.state), True
-        elif findings.checkpoint and not (filed.has_marks or self._lacks_counts(findings)):
+        elif findings.checkpoint and not filed.has_marks:
             filed.checkpoint = findings.end, findings.checkpoint
         if findings.sequence is not None:
             filed.sequence, filed.numbered = findings.sequence, findings.delivered is not None
@@ -146,12 +145,6 @@ class FindingTables:
         )
         db.commit()
         self._events, self._acts, self._named, self._alarms, self._members = [], [], {}, {}, []
-
-    def _lacks_counts(self, findings: Findings) -> bool:
-        """0.4.0 saves a checkpoint before it is due only in a conversion, or once it has been overruled."""
-        since = self._filed.checkpoint[0].rounds if self._filed.checkpoint else 0
-        is_early = findings.end.rounds - since < self._checkpoint_rounds
-        return is_early and not findings.keeps_counts and findings.start != LogPosition()
 
     def _file(self, finding: Finding, first: int) -> int:
         """Returns how many events it has."""
