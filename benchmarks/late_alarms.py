@@ -13,9 +13,9 @@ from tempfile import TemporaryDirectory
 from harness.late_alarms import LateAlarms
 
 
-def play(seed, swinging):
+def play(seed, swinging, crowded):
     with TemporaryDirectory() as folder:
-        played = LateAlarms(Path(folder), seed, swinging)
+        played = LateAlarms(Path(folder), seed, swinging, crowded)
         late = sum(verdict.late for verdict in played.watch.verdicts)
         rises = (sum(e.change == "raised" for _, e in each.events) for each in (played.timely, played.watch))
         return played.breaches(), late, *rises
@@ -27,10 +27,12 @@ def main():
     parser.add_argument("--seeds", type=int, default=2000)
     parser.add_argument("--jobs", type=int)
     parser.add_argument("--swinging", action="store_true", help="damage may alternate between two values")
+    parser.add_argument("--crowded", action="store_true", help="several hangers fail alike")
     options = parser.parse_args()
     seeds = range(options.first, options.first + options.seeds)
     with ProcessPoolExecutor(options.jobs) as pool:
-        breaches, *counts = zip(*pool.map(play, seeds, repeat(options.swinging), chunksize=8), strict=True)
+        kinds = repeat(options.swinging), repeat(options.crowded)
+        breaches, *counts = zip(*pool.map(play, seeds, *kinds, chunksize=8), strict=True)
     for seed, found in zip(seeds, breaches, strict=True):
         for text in found:
             print(f"seed {seed}: {text}")

@@ -11,11 +11,14 @@ from typing import NamedTuple
 import numpy as np
 from msgspec import msgpack
 
-from harness.late_records import HIGH, HIGH_HIGH, LOW, ROUND_MS, SENSORS, THRESHOLD, TICKS, Records
+from harness.late_records import CHANNEL, HIGH, HIGH_HIGH, LOW, ROUND_MS, SENSORS, THRESHOLD, TICKS, Records
+from harness.promises import peers
 from oddspan.alarms.events import Shelf, StoredAction
 from oddspan.alarms.notes import Act
 from oddspan.alarms.panel import Panel
 from oddspan.log.decision import members
+
+CARRY_TICKS = 120
 
 
 class Deed(NamedTuple):
@@ -115,8 +118,8 @@ def spells(said, on_rounds, off_rounds):
 
 
 class LateAlarms:
-    def __init__(self, folder, seed, swinging=False):
-        self.records = records = Records(folder, seed, swinging)
+    def __init__(self, folder, seed, swinging=False, crowded=False):
+        self.records = records = Records(folder, seed, swinging, crowded)
         self._swinging = swinging
         self.delays, whole = records.site.alarms, records.in_time()
         self.distances = np.zeros((TICKS, SENSORS))
@@ -124,6 +127,9 @@ class LateAlarms:
             for each in verdict.decision.channels[0].threshold:
                 self.distances[tick, each.sensor] = each.distance
         self.listed = (self.distances > 0) * 1.0
+        is_damaged = abs(records.rows - records.levels) > THRESHOLD
+        self.in_a_crowd = is_damaged & (self.listed == 0) & records.is_fed
+        """These readings are apart if the others' spells are serious, which can depend on what has come."""
         self.timely = Watch(records, whole, careless=False)
         self.watch = Watch(records, records.delivered(), careless=records.dice.random() < 0.6)
         self.came = defaultdict(list)
@@ -135,6 +141,7 @@ class LateAlarms:
     def breaches(self):
         checks = (
             self._missed_spells,
+            self._missed_crowds,
             self._missed_growth,
             self._missed_overshoots,
             self._blind_actions,
@@ -146,9 +153,7 @@ class LateAlarms:
     def _conditions(self):
         rows, on = self.records.rows, self.delays.on_rounds
         unknown = np.where(np.isnan(rows), np.nan, 0)
-        # Behind a feed, a member of a failed crowd is apart if the others' spells are serious.
-        in_a_crowd = (abs(rows - self.records.levels) > THRESHOLD) & (self.listed == 0) & self.records.is_fed
-        yield "outlier", "an outlier", self.listed - in_a_crowd + unknown, on
+        yield "outlier", "an outlier", self.listed - self.in_a_crowd + unknown, on
         yield "limit", "beyond low", (rows < LOW) + unknown, on
         yield "limit", "beyond high", (rows > HIGH) + unknown, on
         yield "limit", "beyond low or high", ((rows < LOW) | (rows > HIGH)) + unknown, on
@@ -197,6 +202,30 @@ class LateAlarms:
                     is_ended = kind == "outlier" and self._was_reset(sensor, said[:, sensor], ticks, last)
                     if not (is_paged or is_ended or self._is_open(kind, sensor, first, last)):
                         yield f"S{sensor} was {words} from tick {ticks[0]} to {ticks[-1]}, unpaged"
+
+    def _missed_crowds(self):
+        """Behind a feed, failed members hide no other. Which have failed goes by the pages in time."""
+        rows, (on, off) = self.records.rows, (self.delays.on_rounds, self.delays.off_rounds)
+        said, last = np.full(rows.shape, np.nan), np.full(SENSORS, np.nan)
+        has_failed, quiet, read_in = np.zeros(SENSORS, bool), np.zeros(SENSORS), np.zeros(SENSORS)
+        for tick, row in enumerate(rows if self.records.is_fed else ()):
+            is_read = ~np.isnan(row)
+            read_in, last = np.where(is_read, tick, read_in), np.where(is_read, row, last)
+            values = np.where(tick - read_in <= CARRY_TICKS, last, np.nan)
+            found = peers.apart(values, is_read, has_failed, 0, CHANNEL["k"], THRESHOLD) or {}
+            said[tick, is_read] = (np.isin(range(SENSORS), [*found]) | (self.listed[tick] > 0))[is_read]
+            quiet = np.where(said[tick] == 1, 0, quiet + is_read)
+            for _, event in (each for each in self.timely.events if each[0] == tick):
+                if event.change == "raised" and (shown := event.rise.reading):
+                    has_failed[shown.sensor] |= shown.distance >= 2 * THRESHOLD
+            has_failed &= quiet < off
+        for sensor in range(SENSORS):
+            in_time = {step for step, _ in self.timely.rises("outlier", sensor)}
+            for place, (ticks, due) in enumerate(spells(said[:, sensor], on, off)):
+                if due not in in_time:
+                    yield f"S{sensor} lacked peers up to tick {due}, unpaged though its records came in time"
+                elif not place and ticks[-1] - due > off and not self.watch.rises("outlier", sensor):
+                    yield f"S{sensor} lacked peers from tick {ticks[0]} to {ticks[-1]}, and had no alarm"
 
     def _missed_growth(self):
         """No listings may last outside the deadbands of all that was shown. A reset spends those so far."""
@@ -270,7 +299,7 @@ class LateAlarms:
     def _false_alarms(self):
         rows, ids = self.records.rows, []
         sound = {
-            "outlier": ~self.listed.any(axis=0),
+            "outlier": ~(self.listed + self.in_a_crowd).any(axis=0),
             "limit": ~((rows < LOW) | (rows > HIGH)).any(axis=0),
             "no_reading": ~np.isnan(rows).any(axis=0),
         }

@@ -38,9 +38,9 @@ def site_with(folder, on_rounds, off_rounds):
 
 
 class Records:
-    """If it is `swinging`, damage may alternate between two values."""
+    """If it is `swinging`, damage may alternate between two values. If `crowded`, hangers also fail alike."""
 
-    def __init__(self, folder, seed, swinging=False):
+    def __init__(self, folder, seed, swinging=False, crowded=False):
         self._swinging = swinging
         self.dice = dice = random.Random(seed)
         self.site = site_with(folder, *dice.choice([(3, 10), (3, 10), (2, 6), (5, 12)]))
@@ -50,8 +50,12 @@ class Records:
         # Some hangers read like so few others that a missing logger makes them look like outliers.
         self.levels = levels = [600 if sensor < 12 else 200 for sensor in range(SENSORS)]
         self.rows = np.array([[level + dice.randrange(9) for level in levels] for _ in range(TICKS)], float)
-        for sensor in dice.sample([*range(9), 12, 13], dice.randint(2, 6)):
+        damaged = dice.sample([*range(9), 12, 13], dice.randint(2, 6))
+        for sensor in damaged[:2] if crowded else damaged:
             self._damage(sensor, levels[sensor])
+        for sensor in dice.sample(sorted({*range(9)} - {*damaged[:2]}), 4) if crowded else ():
+            first = dice.randrange(5, TICKS - CALM - 20)
+            self.rows[first : min(first + dice.choice([8, 40, TICKS, TICKS]), TICKS - CALM), sensor] = -300
 
     def in_time(self):
         return [self._verdict(tick, frozenset(range(SENSORS))) for tick in range(TICKS)]

@@ -151,7 +151,10 @@ def early_ends(history, truth, kind, ticks):
 
 
 def untold_growth(history, truth, ticks):
-    """An alarm that has risen once must rise again if it leaves its deadband before any revision."""
+    """An alarm that has risen once must rise again if it leaves its deadband before any revision.
+
+    Only certain listings count as news. Any other reading takes back half of one, and a missing one nothing.
+    """
     own = defaultdict(list)
     for event in (each for each in _of_kind(history, "outlier") if each["change"] in ("raised", "cleared")):
         own[int(event["alarm"].split("-")[1])].append(event)
@@ -163,19 +166,23 @@ def untold_growth(history, truth, ticks):
             if sensor in once and once[sensor]["round"] < number <= last:
                 known = listings[sensor].setdefault(number, [])
                 known += [value] * bool(certain and truth.of(verdict) is truth)
+    in_order = sorted((number, name) for name, number in ticks.round_of.items() if number <= last)
     for sensor, by_round in listings.items():
-        (shown, distance, _), row = in_steps(once[sensor]["reading"], truth), 0
-        for place, (number, values) in enumerate(sorted(by_round.items()), 1):
-            # A later spell can have a mark that paged nobody, up to a deadband away.
-            deadbands = 1 if number == once[sensor]["round"] + place else 2
-            move = min((abs(value - shown) for value in values), default=0)
-            is_news = move >= deadbands * max(distance / 2, 4 * truth.d(sensor))
-            row = (row * (number - 1 in by_round) + 1) * is_news
-            if row == ticks.delay:
-                yield (
-                    "alarms",
-                    f"{once[sensor]['alarm']} had moved far by round {number}, and did not rise again",
-                )
+        (shown, distance, _), rose = in_steps(once[sensor]["reading"], truth), once[sensor]["round"]
+        count, quiet, deadband = 0, 0, max(distance / 2, 4 * truth.d(sensor))
+        reach = deadband
+        for number, name in in_order:
+            is_sound = bool(ticks.known[name][1][sensor])
+            if number not in by_round and not is_sound:
+                continue
+            quiet = (quiet + 1) * is_sound
+            if quiet >= truth.alarms["off_rounds"] and number > rose:
+                reach = 2 * deadband  # The next spell can have a mark that paged nobody, a deadband away.
+            move = min((abs(value - shown) for value in by_round.get(number, ())), default=0)
+            count = count + 1 if move >= reach else max(count - 1 / 2, 0)
+            if count >= ticks.delay:
+                alarm = once[sensor]["alarm"]
+                yield "alarms", f"{alarm} had moved far by round {number}, and did not rise again"
                 break
 
 

@@ -1,9 +1,12 @@
 """Outliers' alarms, worked out from the saved rounds by the rules of docs/alarms.md."""
 
+from collections import defaultdict
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import numpy as np
+
+from harness.promises.peers import Peers, is_fed
 
 LETTER_ROUNDS = 3
 
@@ -154,6 +157,10 @@ class Outliers:
         """A round does not say whose values it saves. So the `rises` tell if one was known to be back."""
         self.found, self.cases, self.courses, self.taken, self.rises = found, {}, {}, taken, rises
         self.awaited, self.waited = np.zeros(sensors, bool), 0
+        self.peers, self.calm = Peers(sensors), defaultdict(list)
+        """By sensor, behind a feed: its values while it was neither apart nor in alarm, and at its resets."""
+        self.rested = set()
+        """The sensors that have had such a value with no listing just before it."""
 
     def revise(self, old, new):
         renamed = ~np.isin(old.channel_of, [*new.channels, ""]) & ~np.isin(new.channel_of, [*old.channels])
@@ -166,8 +173,15 @@ class Outliers:
     def take(self, round, truth, absent):
         """`absent` is a mask of the sensors that the round has judged, and not listed."""
         number, unsettled, alarms = round["round"], self._unsettled(round, truth), truth.alarms
-        entered = entries(round, truth).items()
-        listed = {s: own for s, own in entered if own[2] or truth.channel_of[s] not in unsettled}
+        entered, crowded = entries(round, truth), set()
+        if is_fed(round, truth):
+            failed = [sensor for sensor in self.cases if self._has_failed(sensor, truth)]
+            entered, crowded = self.peers.take(round, truth, entered, failed)
+            absent = self.peers.judged & ~np.isin(range(len(absent)), [*entered])
+            for sensor in {*np.flatnonzero(absent).tolist()} - self.cases.keys():
+                self.calm[sensor].append(truth.steps[number, sensor])
+                self.rested |= {sensor} - self.courses.keys()
+        listed = {s: own for s, own in entered.items() if own[2] or truth.channel_of[s] not in unsettled}
         for sensor in sorted({*listed, *(each for each in self.courses if absent[each])}):
             course, case = self.courses.setdefault(sensor, Course()), self.cases.get(sensor)
             reading = Reading(sensor, *listed[sensor], truth) if sensor in listed else None
@@ -177,19 +191,26 @@ class Outliers:
             for mark in course.take(reading, alarms):
                 self._mark(mark, number)
             if case and course.quiet == alarms["off_rounds"] and _is_queried(sensor, truth):
-                self._end_spell(case, course, sensor, number, truth)
+                self._end_spell(case, course, sensor, round, truth)
             if course.quiet >= max(alarms["off_rounds"], 2 * alarms["on_rounds"]):
                 del self.courses[sensor]
         for sensor, case in self.cases.items():
             queried = _is_queried(sensor, truth)
-            case.unlisted = 0 if sensor in listed else case.unlisted + bool(queried and absent[sensor])
-            case.episode.listed += [number] * (sensor in listed)
+            is_alone = sensor in listed and sensor not in crowded
+            is_judged = absent[sensor] or (sensor in listed and sensor in crowded)
+            case.unlisted = 0 if is_alone else case.unlisted + bool(queried and is_judged)
+            case.episode.listed += [number] * is_alone
             if not queried:
                 self.courses.pop(sensor, None)
             if not queried or case.unlisted >= alarms["off_rounds"]:
                 case.episode.resettable.add(number)
                 case.episode.hidden += [number] * case.owes_hidden
                 case.owes_hidden = False
+
+    def _has_failed(self, sensor, truth):
+        course, off = self.courses.get(sensor), truth.alarms["off_rounds"]
+        marks = course.marks(off) if course and course.quiet < off and truth.in_use[sensor] else []
+        return any(each.certain and each.is_serious(truth) for each in marks)
 
     def _mark(self, mark, number):
         if (case := self.cases.get(mark.sensor)) is None:
@@ -201,9 +222,12 @@ class Outliers:
         else:
             case.episode.relapses.append(number)
 
-    def _end_spell(self, case, course, sensor, number, truth):
-        """It must page if the true values show that no saved one can be back, and otherwise it may."""
-        off = truth.alarms["off_rounds"]
+    def _end_spell(self, case, course, sensor, round, truth):
+        """It must page if the true values show that no saved one can be back.
+
+        Otherwise it may, unless a feed has saved them all, and it is back at each from before.
+        """
+        number, off = round["round"], truth.alarms["off_rounds"]
         if not (serious := [each for each in course.marks(off) if each.is_serious(truth)]):
             return
         case.episode.relapses.append(number)
@@ -211,7 +235,9 @@ class Outliers:
         before = truth.steps[: max(case.episode.raised + 1 - truth.alarms["on_rounds"], 0), sensor]
         is_near = abs(before[:, None] - truth.steps[last + 1 : number + 1, sensor]) <= 2 * truth.d(sensor)
         is_astray = any(each.certain for each in serious) and len(truth.under) == 1 and not is_near.any()
-        if case.is_set_aside and (is_astray or (sensor, number) in self.rises):
+        moves = abs(np.array(self.calm[sensor]) - truth.steps[number, sensor])
+        is_back = sensor in self.rested and len(truth.under) == 1 and (moves < 2 * truth.d(sensor)).all()
+        if case.is_set_aside and (is_astray or ((sensor, number) in self.rises and not is_back)):
             case.shown = []
             case.rise(number)
 
@@ -259,6 +285,7 @@ class Outliers:
         if episode and episode.cleared > number and episode.can_be_reset(number, seen):
             episode.cleared = number
             del self.cases[sensor := int(alarm.split("-")[1])]
+            self.calm[sensor].append(self.peers.values[sensor])
             if sensor in self.courses and self.courses[sensor].marked:
                 del self.courses[sensor]
 

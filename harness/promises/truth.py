@@ -72,6 +72,7 @@ class Truth:
         settings = tomllib.loads((folder / "site.toml").read_text("utf-8"))
         self.round_seconds, self.channels = settings.get("round_seconds", 30), settings["channels"]
         self.alarms = {"on_rounds": 3, "off_rounds": 10, "unreached_rounds": 10} | settings.get("alarms", {})
+        self.feed = {"carry_seconds": 3600, "save_values": True} | settings.get("feed", {})
         rows = {row["sensor"]: row | {"place": place} for place, row in enumerate(_roster(folder))}
         relays = [name for name, row in rows.items() if row["channel"] not in self.channels]
         self.relays, rows = self.mask(relays), {name: rows[name] for name in rows.keys() - relays}

@@ -115,15 +115,18 @@ def test_a_distance_that_has_lasted_is_no_spike_though_loads_then_hide_it(tmp_pa
 
 
 @pytest.mark.parametrize(
-    ("blow", "grown"),
-    [([(54_000, 50_000), (24_000, 20_000), (12_000, 8000)], 9000), ([(54_000, 50_000)], 1000)],
+    ("blow", "grown", "paged"),
+    [
+        ([(54_000, 50_000), (24_000, 20_000), (12_000, 8000)], 9000, [5000, 24_000, 13_000]),
+        ([(54_000, 50_000)], 1000, [5000, 13_000]),
+    ],
     ids=["it rings down", "towards others"],
 )
-def test_growth_after_a_blow_pages_however_either_goes(tmp_path, blow, grown):
+def test_growth_after_a_blow_pages_however_either_goes(tmp_path, blow, grown, paged):
     site, panel = small_site(tmp_path), Panel()
     course = [(5000, 1000)] * 2 + blow + [(5000, 1000)] * 50 + [(13_000, grown)] * 9
     verdicts = (decide(site, tick, {4: each}) for tick, each in enumerate(course))
-    assert values(event for each in verdicts for event in panel.take_round(each, site))[-1] == 13_000
+    assert values(event for each in verdicts for event in panel.take_round(each, site)) == paged
 
 
 def test_growth_pages_after_a_blow_that_went_past_other_members(tmp_path):

@@ -350,6 +350,16 @@ def test_growth_after_a_page_that_showed_a_small_distance_rises(tmp_path, seed):
     assert LateAlarms(tmp_path, seed).breaches() == []
 
 
+@pytest.mark.parametrize("seed", [9400003, 9400005, 9400031, 9400034, 9400057])
+def test_members_that_fail_alike_hide_no_other_in_whatever_order_their_records_come(tmp_path, seed):
+    assert LateAlarms(tmp_path, seed, crowded=True).breaches() == []
+
+
+def test_the_check_of_late_records_finds_a_member_that_a_failed_crowd_hides(tmp_path, monkeypatch):
+    monkeypatch.setattr("oddspan.alarms.peers._MOST_FAILED", 0)
+    assert any("lacked peers" in each for each in LateAlarms(tmp_path, 9400011, crowded=True).breaches())
+
+
 def test_the_check_of_late_records_finds_growth_that_no_rise_showed(tmp_path):
     played = LateAlarms(tmp_path, 740380, swinging=True)
     assert played.breaches() == []

@@ -64,7 +64,7 @@ def test_a_backlog_from_before_a_new_zero_is_no_growth_unless_it_grew(tmp_path):
     assert fed.rises == [(2, 4026)]
     for tick in range(17, 20):
         fed.late(tick, {4: (4900, 974)})
-    assert fed.rises[-1] == (22, 4900)
+    assert fed.rises == [(2, 4026), (22, 1026), (22, 4900)]  # It has also come back, under the new zero.
 
 
 @pytest.mark.parametrize("values", [[], [Value(4, 4026, 1)]], ids=["unwatched", "watched"])

@@ -1,5 +1,6 @@
 """The checker works out just the stations' alarms, and takes no event on trust."""
 
+import os
 import random
 
 import numpy as np
@@ -14,9 +15,12 @@ from harness.promises.webhook import _of_rounds
 from harness.sites import edit_site, with_cells, write_site
 from harness.web.fake import as_watched, decide_exactly, served
 from harness.web.helpers import answered, get, http, without
+from oddspan.feed.judge import CentralJudge
+from oddspan.log.decision import members
 from oddspan.site.load import load_site
 
 ROUNDS, SENSORS = 120, 40
+SEEDS = int(os.environ.get("CHECKER_SEEDS", 6))
 EDITS = {
     25: without("S6"),
     45: {},
@@ -220,6 +224,21 @@ def test_a_late_verdict_on_a_sensor_excuses_no_fault_of_its_own_alarm(record, la
     assert [words in each for each in breaches(doctor(events))] == [True]
 
 
+def test_missing_readings_excuse_no_growth_that_late_verdicts_have_a_part_in(record):
+    """S7 leaves its deadband in round 15, and is lost before it has gone twice as far."""
+    truth, rounds, late, events = with_late(record, 8, "S7")
+
+    def without_s7(round):
+        verdict = round["channels"]["strain"]
+        listed = [each for each in verdict["threshold"] if each["sensor"] != "S7"]
+        channels = {"strain": verdict | {"threshold": listed}}
+        return round | {"unreached": [*round["unreached"], "S7"], "channels": channels}
+
+    rounds = [without_s7(each) if n > 24 or (n > 10 and n % 2) else each for n, each in enumerate(rounds)]
+    history = history_of((truth, rounds, late, events), raised_once(events))
+    assert sum("did not rise again" in text for _, text in of_late_verdicts(history, truth, {})) == 1
+
+
 @pytest.mark.parametrize(
     ("alarm", "number", "may_rise"),
     [("outlier-1-12", 39, True), ("outlier-0-7", 24, True), ("outlier-0-7", 25, False)],
@@ -244,14 +263,32 @@ def wandering(dice, rounds):
     return np.rint(rows)
 
 
-@pytest.mark.parametrize("seed", range(6))
-def test_the_checker_and_the_stations_agree_on_random_damage_amid_operators(tmp_path, seed):
+def crowd(rows, dice):
+    """Further hangers fail alike in turn, some are mended, and one's gauge often gives nothing."""
+    for sensor in range(13, dice.choice([16, 19, 26])):
+        first = dice.randrange(5, 80)
+        rows[first : first + dice.choice([25, ROUNDS, ROUNDS]), sensor] -= 2500
+    rows[[number for number in range(ROUNDS) if dice.random() < 0.4], 14] = np.nan
+
+
+def as_fed(site, number, steps, gone):
+    judge, unreached = CentralJudge(site), np.isin(range(SENSORS), [*members(gone)])
+    steps = np.where(unreached, np.nan, steps)
+    return judge.decision(number, steps, judge.distances(steps[None])[0], None, unreached)
+
+
+@pytest.mark.parametrize("source", ["mesh", "feed"])
+@pytest.mark.parametrize("seed", range(SEEDS))
+def test_the_checker_and_the_stations_agree_on_random_damage_amid_operators(tmp_path, seed, source):
     dice, edits = random.Random(seed), [{"sensors": with_cells("zero", S1="300", S20="5")}, EDITS[80]]
     rows, links = wandering(dice, ROUNDS), [(s, SENSORS) for s in range(SENSORS)]
+    if source == "feed":
+        crowd(rows, dice)
     folder = write_site(
         tmp_path / "site", rows, links, channels={"strain": {"k": 2, "threshold": 200}}
     ).folder
     delays = "[alarms]\non_rounds = {}\noff_rounds = {}\n".format(*dice.choice([(3, 10), (2, 3), (5, 6)]))
+    delays += dice.choice(["", "[feed]\ncarry_seconds = 60\n"]) if source == "feed" else ""
     site = load_site(edit_site(folder, folder, toml={"[channels": f"{delays}[channels"}))
     revised = zip(
         sorted(dice.sample(range(9, ROUNDS), 2)), dice.sample(edits, dice.randrange(3)), strict=False
@@ -264,8 +301,11 @@ def test_the_checker_and_the_stations_agree_on_random_damage_amid_operators(tmp_
                 cluster.revise(load_site(drafts[number], need_readings=False).files)
             now, gone = cluster.site, dice.choice([[]] * 6 + [[(3, 5)], [(12, 16)]])
             steps = np.rint((row - now.zeros(np.arange(SENSORS))) / now.channels[0].resolution)
-            decision = with_doubts(now, decide_exactly(now, number, steps, gone), steps)
-            cluster.save(replace(as_watched(now, decision, steps, range(5)), revision=now.revision))
+            if source == "feed":
+                cluster.save(as_fed(now, number, steps, gone))
+            else:
+                decision = with_doubts(now, decide_exactly(now, number, steps, gone), steps)
+                cluster.save(replace(as_watched(now, decision, steps, range(5)), revision=now.revision))
             for alarm in answered(f"{url}/alarms")["alarms"] if dice.random() < 0.3 else ():
                 action = "reset" if alarm["resettable"] and dice.random() < 0.3 else "acknowledge"
                 if alarm["kind"] == "outlier" and dice.random() < 0.7:

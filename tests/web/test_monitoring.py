@@ -79,10 +79,8 @@ def test_an_alert_says_when_its_alarm_is_disproved(manager, tmp_path):
     with served(site := small_site(tmp_path), tmp_path, alertmanagers=[manager.url]) as cluster:
         cluster.save(outliers=[4], unreached=[(10, 40)], certain=False, times=3)
         until(manager.firing)
-        for tick in range(3):
-            cluster.save_late(
-                replace(decide(site, tick), time_ms=int(1000 * (START.timestamp() + 30 * tick)))
-            )
+        median_ms = int(1000 * (START.timestamp() + 30))  # The mark stands on that listing alone.
+        cluster.save_late(replace(decide(site, 1), time_ms=median_ms))
         until(lambda: "disproved" in manager.firing()[0]["annotations"])
 
 
