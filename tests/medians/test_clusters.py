@@ -7,7 +7,7 @@ import pytest
 
 from harness.medians import FOUR_HOURS_S, Truth, weathered_site
 from harness.processes import kill, oddspan, until
-from harness.sites import random_site
+from harness.sites import edit_site, random_site, with_cells
 from oddspan import Results
 
 START = datetime(2026, 3, 1, 1, 7, tzinfo=UTC)
@@ -33,6 +33,14 @@ def test_a_backtest_archives_every_block_with_its_last(tmp_path, options, interv
     site, truth = weathered_site(tmp_path / "site", 12, 70, start=START, interval_s=interval_s, gateways=2)
     assert oddspan("run", site.folder, "--out", tmp_path / "out", *options).returncode == 0
     assert archived(tmp_path / "out") == wanted(truth, 12)
+
+
+@pytest.mark.parametrize("options", [["--no-radio"], []])
+def test_a_backtest_has_a_gap_where_a_revision_puts_in_a_new_gauge(tmp_path, options):
+    site, truth = weathered_site(tmp_path / "site", 8, 160, start=START, interval_s=300)
+    edit_site(site.folder, site.folder / "revisions" / "40", sensors=with_cells("zero", S3=50))
+    assert oddspan("run", site.folder, "--out", tmp_path / "out", *options).returncode == 0
+    assert archived(tmp_path / "out") == wanted(truth, 8) | {(3, min(truth.rounds) + 1): ("revised",)}
 
 
 def test_readings_without_times_go_by_the_times_of_their_rounds(tmp_path, processes):

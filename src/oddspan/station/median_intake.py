@@ -24,7 +24,7 @@ class MedianIntake:
     def hear(self, peer: int, report: GatewayToStation, logged: History) -> None:
         """Raises DecodeError. A batch under a revision that the log lacks will come again."""
         for batch in report.medians if logged.has(report.revision, report.digest) else ():
-            _check(batch, [site.sensors for site in logged.sites[: report.revision + 1]])
+            _check(batch, [site.sensors for site in logged.sites])
             self._unsaved.setdefault(peer, {})[batch.digest] = batch
 
     def drop(self, peer: int) -> None:
