@@ -39,7 +39,7 @@ from oddspan.alarms.stretches import (
 from oddspan.alarms.tracks import Tracks
 from oddspan.alarms.works import WorksSchedule
 from oddspan.api.models import AlarmKind
-from oddspan.log.decision import Decision, Ranges
+from oddspan.log.decision import Decision, Ranges, members
 from oddspan.site.load import Site
 
 LATCHED: Final[dict[AlarmKind, str]] = {
@@ -424,16 +424,13 @@ class Tracker(Struct, omit_defaults=True):
         self.limits.revise(site)
         for kind in (*COUNTED, *REPORTED):
             self._keep_roster(kind, site)
-        after, has_larger_batteries = (
-            self._shared(),
-            site.battery.capacity_mah > site.previous.battery.capacity_mah,
-        )
+        after = self._shared()
         for alarm, sensors in before.items():
             if alarm not in after:
                 reason = f"retired by revision {number}"
             elif after[alarm] != sensors:
                 reason = f"revision {number} retired some of its sensors, and the rest have recovered"
-            elif alarm.kind == "low_battery" and has_larger_batteries:
+            elif alarm.kind == "low_battery" and _has_larger_batteries(site.previous, site, sensors):
                 reason = _larger_batteries(number)
             else:
                 continue
@@ -452,6 +449,10 @@ class Tracker(Struct, omit_defaults=True):
             ending = self.endings.get(str(alarm))
             if ending and ending.reason == _larger_batteries(ending.revision) and common(sensors, low):
                 del self.endings[str(alarm)]
+
+
+def _has_larger_batteries(old: Site, new: Site, sensors: Ranges) -> bool:
+    return all(new.capacity_mah(each) > old.capacity_mah(each) for each in members(sensors))
 
 
 def _larger_batteries(revision: int) -> str:

@@ -270,8 +270,11 @@ class Views:
             (load for report in reports for load in report.busiest), key=lambda load: -load.radio_uc
         )[:BUSIEST]
         rows = [*busiest, *(load for report in reports for load in (*report.worst, *report.worst_unrelieved))]
-        least_uc, basis = projected_uc(rows, reports, hopeful_uc), basis_of(reports)
-        projected = list(zip(rows, projected_uc(rows, reports, cautious_uc), strict=True))
+        batteries = self._site.batteries([load.sensor for load in rows])
+        least_uc, basis = projected_uc(rows, reports, hopeful_uc) / batteries, basis_of(reports)
+        projected = list(
+            zip(rows, (projected_uc(rows, reports, cautious_uc) / batteries).tolist(), strict=True)
+        )
         worst = min(projected, key=lambda each: each[0].left_share / each[1], default=None)
         single_parents = sorted(sensor for report in reports for sensor in report.single_parents)
         return models.MeshHealth(

@@ -19,6 +19,7 @@ from oddspan.diagnostics.atlas import Atlas
 from oddspan.diagnostics.log_facts import LogFacts
 from oddspan.mesh.planner.wear import SHIFT_ROUNDS
 from oddspan.protocol.battery import LOW_PARTS, PARTS, report_step_uc, spent_between
+from oddspan.settings.schema import MAINS_MAH, UC_PER_MAH
 
 MOST_SURPRISE: Final = 8
 """No sensor is taken to spend over so many times what is known of it. A new gateway's reckoning has been
@@ -49,18 +50,20 @@ def forecasts(atlas: Atlas, facts: LogFacts, sensors: Ints) -> list[BatteryForec
     if atlas.site.wired:
         sensors = sensors[np.isin(sensors, list(facts.charges))]
     site, round, numbers = atlas.site, max(facts.round, 0), sensors.tolist()
-    capacity_uc, now_s = site.battery.capacity_uc, atlas.views.time_ms(round) / 1000
+    now_s = atlas.views.time_ms(round) / 1000
     installed, missing = facts.installed(sensors).tolist(), facts.missing_since(sensors).tolist()
     reckoned = (
         each.drain_uc.get(n, 0) if each else 0
         for n, each in zip(numbers, atlas.charts_of(sensors), strict=True)
     )
     drains = [
-        drain_of(facts.charges.get(sensor), first, round, reckoned_uc, capacity_uc)
+        drain_of(facts.charges.get(sensor), first, round, reckoned_uc, site.capacity_mah(sensor) * UC_PER_MAH)
         for sensor, first, reckoned_uc in zip(numbers, installed, reckoned, strict=True)
     ]
     homes, hardest_uc = atlas.meshes_of(sensors), np.zeros(site.gateways + 1)
-    np.maximum.at(hardest_uc, homes, [drain_uc for drain_uc, _ in drains])
+    drains_uc = np.array([drain_uc for drain_uc, _ in drains])
+    np.maximum.at(hardest_uc, homes, drains_uc / site.batteries(sensors))
+    shifts_uc = hardest_uc[homes] * site.batteries(sensors)
 
     def forecast(
         place: Place, first: int, since: int, drain: tuple[float, Basis], shift_uc: float
@@ -71,11 +74,14 @@ def forecasts(atlas: Atlas, facts: LogFacts, sensors: Ints) -> list[BatteryForec
         bare = BatteryForecast(
             place.name, due, None, None, None, None, None, share, reported, None, *place.position
         )
+        if (capacity_mah := site.capacity_mah(place.number)) == MAINS_MAH:
+            return replace(bare, due=None, remark="it has mains power")
         if 0 <= since <= round + 1 - site.alarms.unreached_rounds:
             # One that has power scans for the mesh, which drains it at a rate that nobody hears of.
             return replace(bare, remark=f"unreached since {atlas.in_words(since)}")
         if not drain_uc:
             return replace(bare, remark="its drain has been neither reported nor reckoned")
+        capacity_uc = capacity_mah * UC_PER_MAH
         spent_uc = spent_between(charge.parts, capacity_uc)[1] if charge else 0
         left_uc = capacity_uc - spent_uc - (round - (charge.round if charge else first)) * drain_uc
 
@@ -95,5 +101,5 @@ def forecasts(atlas: Atlas, facts: LogFacts, sensors: Ints) -> list[BatteryForec
             drain_basis=basis,
         )
 
-    found = map(forecast, atlas.views.places(numbers), installed, missing, drains, hardest_uc[homes].tolist())
+    found = map(forecast, atlas.views.places(numbers), installed, missing, drains, shifts_uc.tolist())
     return sorted(found, key=lambda each: (each.due is None, each.due or ""))

@@ -347,7 +347,7 @@ class AlarmViews(Views):
     def battery_at(self, place: models.Place, charge: ChargeReport, since: str | None) -> models.Battery:
         """Its sensor has been unreached `since` then."""
         share = charge.left_share
-        left_mah = round(share * self._site.battery.capacity_mah, 9)
+        left_mah = round(share * self._site.capacity_mah(place.number), 9)
         dead = since is not None and charge.parts >= LOW_PARTS
         return models.Battery(place, share, left_mah, charge.round, self.time(charge.round), since, dead)
 

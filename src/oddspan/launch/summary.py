@@ -79,22 +79,24 @@ def _batteries(site: Site, meters: MeterTotals) -> dict[str, str]:
     if not len(loads.sensor):
         return {}
     metered_uc = meters.total_uc / meters.rounds
-    drawn_uc = dict(zip(meters.sensors.tolist(), metered_uc.tolist(), strict=True))
-    for sensor, charge_uc in zip(loads.sensor.tolist(), cautious_uc(loads, basis).tolist(), strict=True):
+    worn_uc, batteries = metered_uc / site.batteries(meters.sensors), site.batteries(loads.sensor)
+    drawn_uc = dict(zip(meters.sensors.tolist(), worn_uc.tolist(), strict=True))
+    for sensor, charge_uc in zip(loads.sensor.tolist(), cautious_uc(loads, basis) / batteries, strict=True):
         drawn_uc[sensor] = max(drawn_uc[sensor], charge_uc)
     worst, busiest = max(drawn_uc, key=drawn_uc.__getitem__), metered_uc.argmax()
     lives = {
         "Battery": (
             f"{life_words(drawn_uc[worst], site)} for the worst-off sensor,"
             f" {site.names[worst]}, at its rate so far;"
-            f" {life_words(float(np.median(metered_uc)) or drawn_uc[worst], site)} for the median"
+            f" {life_words(float(np.median(worn_uc)) or drawn_uc[worst], site)} for the median"
         )
     }
-    if is_too_short(hopeful_uc(loads, basis).max(), site):
+    if is_too_short((hopeful_uc(loads, basis) / batteries).max(), site):
         lives["Needed"] = f"{LEAST_YEARS} years, which will not be reached"
     elif is_too_short(drawn_uc[worst], site) and basis.own_weight < 1:
         lives["Needed"] = f"{LEAST_YEARS} years: {TOO_EARLY}"
     cell = f"{battery.capacity_mah:,g} mAh and {battery.sleep_ua:g} µA of sleep"
+    cell += f"; {len(site.own_mah):,} have a battery of their own, or mains" * bool(site.own_mah)
     most = f"{metered_uc[busiest]:,.0f} µC a round by {site.names[meters.sensors[busiest]]}"
     return lives | {
         "Rests on": f"{basis.rounds:,} rounds, {cell}",

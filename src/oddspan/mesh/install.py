@@ -83,6 +83,7 @@ class Kit:
                 None,
                 config.calibration(node),
                 learner=Learner.after(None, config.learning(node)),
+                capacity_uc=config.own_capacity_uc(node),
                 spares=() if rough else fallback.spares(graph, at),
                 contacts=pack_contacts(fallback.best_neighbours(graph, at, MOST_CONTACTS)),
                 medians=MedianFlash(steps.get(node, 0)) if archives else None,

@@ -260,3 +260,5 @@ class Flash(Struct, array_like=True):
     """That it knew. After a reboot, that tells it roughly on which frequency the last lane's invites are."""
     medians: MedianFlash | None = None
     """A rival protocol's sensor takes none."""
+    capacity_uc: float = 0
+    """As installed, unless it has the site's battery."""

@@ -147,7 +147,7 @@ class Sensor:
         self._backups = Backups(self.link, kinds.count, self._seats.parent)
         self._sweeper = Sweeper(self.link)
         self._battery, self._forwarder = (
-            Reporter(node, settings, flash.meter.spent_uc, flash.news),
+            Reporter(node, settings, flash.meter.spent_uc, flash.news, flash.capacity_uc),
             Forwarder(self.link, flash.depth, self._apply),
         )
         self._memory = Memory(self.link, self._carrier, self._forwarder, self._history_bytes)

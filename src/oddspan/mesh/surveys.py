@@ -85,10 +85,12 @@ def _joined(meshes: list[Survey]) -> Survey:
     first, sensors = meshes[0], np.unique(np.concatenate([each.nodes[each.own] for each in meshes]))
     nodes, size = np.append(sensors, first.gateway), len(sensors) + 1
     channel, sample_uc, pairs, losses = np.zeros(size, np.int32), np.zeros(size), [], []
+    batteries = np.ones(size)
     for each in meshes:
         at = np.where(each.nodes == first.gateway, size - 1, np.searchsorted(sensors, each.nodes))
         among, tails = nodes[at] == each.nodes, np.repeat(np.arange(len(at)), np.diff(each.starts))
         channel[at[among]], sample_uc[at[among]] = each.channel[among], each.sample_uc[among]
+        batteries[at[among]] = each.batteries[among]
         kept = among[tails] & among[each.peers] & (each.loss < 1)
         pairs.append((at[tails] * size + at[each.peers])[kept])
         losses.append(each.loss[kept])
@@ -96,4 +98,4 @@ def _joined(meshes: list[Survey]) -> Survey:
     starts, peers = np.searchsorted(edges // size, np.arange(size + 1)), (edges % size).astype(np.int32)
     parts = connected_components(csr_array((np.ones(len(peers)), peers, starts), (size, size)))[1]
     own, loss = np.append(parts[:-1] == parts[-1], False), np.concatenate(losses)[firsts]
-    return Survey(first.gateway, nodes, own, channel, sample_uc, starts, peers, loss, first.row)
+    return Survey(first.gateway, nodes, own, channel, sample_uc, batteries, starts, peers, loss, first.row)

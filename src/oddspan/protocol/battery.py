@@ -88,10 +88,12 @@ class Reporter:
         "_turns",
     )
 
-    def __init__(self, node: int, settings: Settings, metered_uc: int = 0, news: LastNews = NO_NEWS) -> None:
-        """`metered_uc` is the charge spent that its flash holds."""
+    def __init__(
+        self, node: int, settings: Settings, metered_uc: int = 0, news: LastNews = NO_NEWS, own_uc: float = 0
+    ) -> None:
+        """`metered_uc` is the charge spent that its flash holds, and `own_uc` any battery of its own."""
         self._seen_uc = metered_uc
-        self._node, self._capacity_uc = node, settings.capacity_uc
+        self._node, self._capacity_uc = node, own_uc or settings.capacity_uc
         self._turns = min(_MOST_TURNS, 1 + settings.sensors // _TURN_SENSORS)
         self._spent_uc = self._owed = 0
         self._age = news.age

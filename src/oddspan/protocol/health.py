@@ -100,6 +100,7 @@ class Gauge:
         radio_uc: NDArray[np.float64],
         total_uc: NDArray[np.float64],
         left_share: NDArray[np.float64] | float = 1,
+        batteries: NDArray[np.float64] | float = 1,
     ) -> HostHealth:
         """Call once a round, with that round's bytes, each sensor's charge in it, and what it has left."""
         if round >= self._settled_round:
@@ -109,9 +110,10 @@ class Gauge:
         loads = self.record.loads(self._sensors, self._rings)
         # One that has only just got power has met no cost but a one-off, so it has no life to project yet.
         loads = loads.where(loads.radio_uc + loads.rest_uc > 0)
-        left = np.broadcast_to(left_share, len(self._sensors))[np.isin(self._sensors, loads.sensor)]
+        live = np.isin(self._sensors, loads.sensor)
+        left, size = (np.broadcast_to(each, len(live))[live] for each in (left_share, batteries))
         basis, rings = Basis(self.record.rounds, self._shift_rounds), life.rings_of(loads)
-        soonest = np.argsort(left / life.projected_uc(loads, basis, rings), kind="stable")
+        soonest = np.argsort(left * size / life.projected_uc(loads, basis, rings), kind="stable")
 
         def rows(chosen: NDArray[np.intp]) -> tuple[SensorLoad, ...]:
             return tuple(map(SensorLoad, *(column[chosen].tolist() for column in (*loads, left))))
@@ -133,7 +135,7 @@ class Gauge:
             single_parent_count=len(self._single_parents),
             single_parents=tuple(self._single_parents[:NAMED_SINGLE_PARENTS].tolist()),
             basis=basis,
-            worst_unrelieved=rows(np.argsort(left / (radio_uc + loads.rest_uc), kind="stable")[:1]),
+            worst_unrelieved=rows(np.argsort(left * size / (radio_uc + loads.rest_uc), kind="stable")[:1]),
             empty=int(np.count_nonzero(np.asarray(left_share) <= 0)),
         )
 

@@ -168,7 +168,7 @@ class ChargeRecord:
 
 
 def years_of(charge_uc: float, site: Site) -> float:
-    """How long a full battery lasts at this charge a round."""
+    """How long the site's battery lasts at this charge a round. For another, divide by `Site.batteries`."""
     return site.battery.capacity_uc / charge_uc * site.round_seconds / YEAR_S
 
 

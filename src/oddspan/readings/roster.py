@@ -3,7 +3,8 @@
 import re
 import unicodedata
 from collections.abc import Callable, Iterable, Sequence
-from dataclasses import dataclass
+from contextlib import suppress
+from dataclasses import dataclass, field
 from functools import cached_property
 from itertools import compress
 from pathlib import Path
@@ -13,13 +14,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from oddspan.errors import UserError
+from oddspan.readings.numerals import BadNumber
 from oddspan.readings.sheet import Rows
 from oddspan.readings.table import Table
 from oddspan.readings.text import shown
 from oddspan.readings.units import differ
 from oddspan.settings import limits
 from oddspan.settings.relays import RELAY, RELAY_NAME
-from oddspan.settings.schema import SiteSettings, suggest
+from oddspan.settings.schema import BATTERY_MAH, MAINS_MAH, SiteSettings, suggest
 
 SUGGEST_AMONG: Final = 100
 """Among more names than this, the closest is more likely another sensor than the one that was meant."""
@@ -28,6 +30,9 @@ JOINERS: Final = re.compile("[\u200c\u200d]")
 """Invisible, but part of ordinary spelling in several scripts."""
 SAME_GAUGE: Final = "same_gauge"
 """A column that only `calibrate` writes and reads."""
+BATTERY: Final = "battery_mah"
+MAINS: Final = "mains"
+_BATTERY: Final = re.compile(r"^battery[\W_]*mah\W*$")
 _PER_KELVIN: Final = re.compile(r"^per[\W_]*kelvin(\s*[(\[].*)?$")
 _LIKE_PER_KELVIN: Final = re.compile(r"(per|/)[\W_]*(k|kel\w*|(°|deg\w*)[\W_]*c?)\b", re.IGNORECASE)
 
@@ -110,6 +115,8 @@ class Roster:
     positions: NDArray[np.float64]
     notices: list[str]
     doubts: Sequence[str] = ()
+    own_mah: dict[int, float] = field(default_factory=dict)
+    """The batteries that are not the site's, by sensor."""
 
     @property
     def measures(self) -> NDArray[np.bool_]:
@@ -125,10 +132,12 @@ def read_roster(sensors_path: Path, gateways_path: Path, settings: SiteSettings)
         is_relay = channel_index.get(name) is None and _loosely(name) == RELAY_NAME
         return RELAY if is_relay else channel_index.find(name)
 
-    channel_of, baselines, positions = [], [], []
+    channel_of, baselines, positions, batteries = [], [], [], []
     sensors = Table(sensors_path, ["sensor", "channel", "x", "y", "z"], encoding)
     find_per_kelvin(sensors)
-    notices = sensors.unused(["sensor", "channel", "x", "y", "z", "zero"], also=["per_kelvin", SAME_GAUGE])
+    find_batteries(sensors)
+    optional = "per_kelvin", SAME_GAUGE, BATTERY
+    notices = sensors.unused(["sensor", "channel", "x", "y", "z", "zero"], also=optional)
     for rows in sensors.batches(limits.MAX_SENSORS):
         _list_names(rows, "sensor", listed)
         channel_of.append(rows.look_up("channel", channel_named))
@@ -138,6 +147,7 @@ def read_roster(sensors_path: Path, gateways_path: Path, settings: SiteSettings)
             rows.require(column, ~np.isinf(values), "finite or empty")
             _doubt_failures(rows, column, np.isnan(values) & (channel_of[-1] != RELAY))
         baselines.append(np.nan_to_num(numbers[3:]))
+        batteries += _batteries(rows)
     if all((each == RELAY).all() for each in channel_of):
         raise UserError(f"{sensors_path} lists no sensor")
     gateways = Table(gateways_path, ["gateway", "x", "y", "z"], encoding)
@@ -164,7 +174,30 @@ def read_roster(sensors_path: Path, gateways_path: Path, settings: SiteSettings)
         np.concatenate(positions),
         notices,
         sensors.doubts + gateways.doubts,
+        {sensor: mah for sensor, mah in enumerate(batteries) if mah},
     )
+
+
+def find_batteries(table: Table) -> None:
+    """A heading may also be written `Battery (mAh)`."""
+    table.headings = [_BATTERY.sub(BATTERY, each) for each in table.headings]
+
+
+def _batteries(rows: Rows) -> list[float]:
+    """0 for the site's own. Earlier releases passed the column over, so a bad cell is only a doubt."""
+    cells, (least, most) = rows.text(BATTERY), BATTERY_MAH
+    found = {"": 0.0}
+    for cell in dict.fromkeys(filter(None, cells)):
+        found[cell] = MAINS_MAH if cell.casefold() == MAINS else 0
+        with suppress(BadNumber):
+            if not found[cell] and least <= (mah := float(rows.table.numerals.parse([cell])[0])) <= most:
+                found[cell] = mah
+        if not found[cell]:
+            rule = f"a capacity from {least} to {most:,}, {MAINS!r}, or empty for the site's battery"
+            rows.table.doubt(
+                rows.numbers[cells.index(cell)], f"{BATTERY} is {shown(cell)}; it must be {rule}"
+            )
+    return [found[cell] for cell in cells]
 
 
 def find_per_kelvin(table: Table) -> None:

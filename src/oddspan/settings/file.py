@@ -20,6 +20,7 @@ from oddspan.errors import UserError
 from oddspan.settings import limits
 from oddspan.settings.brokers import Broker
 from oddspan.settings.schema import (
+    BATTERY_MAH,
     CALENDARS,
     DATE_ORDERS,
     DRIFT_DAYS,
@@ -258,9 +259,9 @@ def _limits(section: _Section, resolution: Fraction) -> Limits:
 
 
 def _battery(path: Path, table: Any) -> BatterySettings:
-    least = {"capacity_mah": 0.001, "sleep_ua": 0}
-    section = _Section(f"{path}: [battery]", table, " ".join(least))
-    return BatterySettings(**{key: section.number(key, least[key], 10**6) or 0 for key in section.values})
+    bounds = {"capacity_mah": BATTERY_MAH, "sleep_ua": (0, 10**6)}
+    section = _Section(f"{path}: [battery]", table, " ".join(bounds))
+    return BatterySettings(**{key: section.number(key, *bounds[key]) or 0 for key in section.values})
 
 
 def _alarms(path: Path, table: Any) -> AlarmSettings:

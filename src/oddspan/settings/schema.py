@@ -93,13 +93,20 @@ class Radio:
     drift_ppm: float = DRIFT_PPM
 
 
+UC_PER_MAH: Final = 3.6e6
+BATTERY_MAH: Final = 0.001, 10**6
+"""The least and the most that a battery may hold."""
+MAINS_MAH: Final = 1e9
+"""Mains power counts as a battery that nothing empties, so no arithmetic needs a case for it."""
+
+
 class BatterySettings(Struct, frozen=True):
     capacity_mah: float = 2000
     sleep_ua: float = 2
 
     @property
     def capacity_uc(self) -> float:
-        return self.capacity_mah * 3.6e6
+        return self.capacity_mah * UC_PER_MAH
 
 
 @dataclass(frozen=True)

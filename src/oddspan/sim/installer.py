@@ -107,6 +107,7 @@ class Installer:
             at, degrees = np.searchsorted(survey.nodes[:-1], sensors[own]), np.diff(survey.starts)
             hubs = (not self._raw) & (degrees[at] > HUB_LINKS * np.median(degrees))
             hops = np.where(hubs, MOST_HOPS, hops_and_parents(survey)[0][at])
+            hops[survey.batteries[at] > 1] = 0  # Their neighbours take no turns at what these can bear.
             rings[own] = row * MOST_HOPS + hops.clip(0, MOST_HOPS - 1)
         return rings
 

@@ -49,7 +49,9 @@ class Meters:
         round_seconds: float,
         battery: BatterySettings,
         warmup: int = 0,
+        batteries: NDArray[np.float64] | float = 1,
     ) -> None:
+        """`batteries` is as `Site.batteries`."""
         self.radio = np.zeros(len(sample_uc), np.int64)
         self.rest = np.zeros(len(sample_uc), np.int64)
         self.earlier = np.zeros(len(sample_uc), np.int64)
@@ -61,7 +63,8 @@ class Meters:
         """Since this process started."""
         self._sample = np.rint(sample_uc * PER_UC).astype(np.int64)
         self._sleep = round(battery.sleep_ua * round_seconds * PER_UC)
-        self._battery = round(battery.capacity_uc * PER_UC)
+        self.batteries = batteries
+        self._battery = np.rint(battery.capacity_uc * PER_UC * batteries).astype(np.int64)
         self._warmup = warmup
         self._open_rest = self.rest.copy()
         self._last_radio, self._last_rest = self.radio.copy(), self.rest.copy()
@@ -108,6 +111,9 @@ class Meters:
 
     def empty(self) -> NDArray[np.bool_]:
         return self.radio + self.rest - self.earlier >= self._battery
+
+    def left_shares(self) -> NDArray[np.float64]:
+        return np.asarray(1 - (self.radio + self.rest - self.earlier) / self._battery).clip(0)
 
     def last_round(self) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
         """Radio µC in the round last closed, and that with its charge at rest, if it began with power."""

@@ -144,12 +144,13 @@ def _trial(site: Site, row: int, rounds: int, brief: bool = False, punctual: boo
     raw_bytes = np.mean([each.raw_bytes for each in radio]) or mesh.raw_bytes(np.arange(mesh.sensors)).sum()
     # A battery that ran out in the trial leaves no load behind.
     emptied_uc = mesh.battery.capacity_uc / mesh.rounds if meters.empty else 0
+    batteries = mesh.batteries(loads.sensor)
     return MeshTrial(
         mesh,
         rounds,
-        float(projected_uc(loads, meters.basis, margin=0).max(initial=emptied_uc)),
-        float(cautious_uc(burdened, meters.basis).max(initial=emptied_uc)),
-        float(loads.rest_uc.max(initial=0)),
+        float((projected_uc(loads, meters.basis, margin=0) / batteries).max(initial=emptied_uc)),
+        float((cautious_uc(burdened, meters.basis) / batteries).max(initial=emptied_uc)),
+        float((loads.rest_uc / batteries).max(initial=0)),
         float(np.mean([each.air_bytes for each in radio]) / raw_bytes),
         float(raw_bytes),
         heard / len(decisions) / mesh.sensors,

@@ -47,7 +47,9 @@ def build_world(
         links=LossyLinks(site.addresses(a), site.addresses(b), loss, seed, site.burst_slots or 0),
         round_slots=settings.round_slots,
         rounds=min(rounds or site.rounds, site.rounds),
-        meters=Meters(site.sample_uc(sensors), site.round_seconds, site.battery, warmup),
+        meters=Meters(
+            site.sample_uc(sensors), site.round_seconds, site.battery, warmup, site.batteries(sensors)
+        ),
         readings=site.lineage()[0].measured(nodes, values, lambda: temperatures)
         if site.revision
         else site.readings(nodes),

@@ -8,7 +8,8 @@ import numpy as np
 from msgspec import structs
 from numpy.typing import NDArray
 
-from oddspan.settings.schema import Learning
+from oddspan.readings.roster import MAINS
+from oddspan.settings.schema import MAINS_MAH, Learning
 from oddspan.site.model import Channel, Site
 
 NAMED: Final = 5
@@ -138,6 +139,7 @@ def _sensors(old: Site, new: Site, both: Ints) -> Iterator[str]:
     columns: dict[str, Callable[[Site, Ints], Any]] = {
         "with a new zero": lambda site, sensors: site.zeros(sensors),
         "with a new per_kelvin": lambda site, sensors: site.per_kelvin(sensors),
+        "with another battery_mah": _own_batteries,
         "in another channel": Site.channel_names,
         "with another gateway": homes,
     }
@@ -153,6 +155,11 @@ def _sensors(old: Site, new: Site, both: Ints) -> Iterator[str]:
     )
     if (before != after).any():
         yield "the roster is in another order, which decides between equal distances"
+
+
+def _own_batteries(site: Site, sensors: Ints) -> NDArray[np.str_]:
+    own = map(site.own_mah.get, sensors.tolist())
+    return np.array([MAINS if each == MAINS_MAH else _shown(each) if each else "the site's" for each in own])
 
 
 def _listing(kind: str, change: str, nodes: Ints, describe: Callable[[int], str]) -> Iterator[str]:

@@ -42,6 +42,9 @@ class Excerpt(Site):
         self._nodes = np.append(whole.members(gateway_row), whole.sensors + gateway_row)
         self.sensors, self.gateways = len(self._nodes) - 1, 1
         self.names = [whole.names[node] for node in self._nodes.tolist()]
+        self.own_mah = {
+            at: whole.own_mah[n] for at, n in enumerate(self._nodes.tolist()) if n in whole.own_mah
+        }
         links = whole.links(self._nodes)
         a, b, loss = links.where(np.isin(links.a, self._nodes) & np.isin(links.b, self._nodes))
         self._links = Links(np.searchsorted(self._nodes, a), np.searchsorted(self._nodes, b), loss)

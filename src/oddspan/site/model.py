@@ -7,7 +7,7 @@ process pays only for what it uses.
 
 import hashlib
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from datetime import datetime
@@ -430,6 +430,24 @@ class Site(ABC):
     def per_kelvin(self, sensors: ArrayLike) -> NDArray[np.float64]:
         return np.zeros(len(np.asarray(sensors)))
 
+    @cached_property
+    def own_mah(self) -> Mapping[int, float]:
+        """The batteries that are not the site's, by sensor."""
+        return {}
+
+    def capacities_mah(self, sensors: ArrayLike) -> NDArray[np.float64]:
+        capacities = np.full(len(sensors := np.asarray(sensors, np.int64)), float(self.battery.capacity_mah))
+        own = np.isin(sensors, list(self.own_mah))
+        capacities[own] = [self.own_mah[each] for each in sensors[own].tolist()]
+        return capacities
+
+    def capacity_mah(self, sensor: int) -> float:
+        return self.own_mah.get(sensor, self.battery.capacity_mah)
+
+    def batteries(self, sensors: ArrayLike) -> NDArray[np.float64]:
+        """How many of the site's batteries each one's is worth. Its charge wears it that much less."""
+        return self.capacities_mah(sensors) / self.battery.capacity_mah
+
     def gauging(self, sensors: ArrayLike) -> NDArray[np.float64]:
         """A row for each thing that a sensor must be told of. A renamed channel keeps its lane."""
         terms = self.lanes_of, self.zeros, self.per_kelvin, self.resolutions
@@ -603,6 +621,7 @@ class Site(ABC):
             own=np.isin(nodes, own),
             channel=np.append(channel, 0).astype(np.int32),
             sample_uc=np.append(self.sample_uc(nodes[:-1]), 0),
+            batteries=np.append(self.batteries(nodes[:-1]), 1),
             starts=np.append(0, np.cumsum(np.bincount(rows, minlength=len(nodes)))),
             peers=peers[order].astype(np.int32),
             loss=np.tile(links.loss, 2)[order],

@@ -57,6 +57,7 @@ class _Effect(Struct, array_like=True):
     values_are: list[ValuesAre] | None = None
     """None if an earlier release saved it."""
     relays: list[tuple[int, int]] = []
+    own_mah: dict[int, float] = {}
 
 
 class _Listing(NamedTuple):
@@ -128,7 +129,7 @@ class RevisedSite(Site):
             self._follow(previous, earlier._twin if earlier else previous, effect)
         else:
             self._count(self._listed)
-            self.tables_digest = self._listed.tables_digest
+            self.tables_digest, self.own_mah = self._listed.tables_digest, self._listed.own_mah
             if self.recording and self.gauges:
                 self.recording = self.recording.begun_with(self.gauges)
 
@@ -142,6 +143,8 @@ class RevisedSite(Site):
         if previous.renumbered or not listed.has_nodes_of(self._first):
             self._numbering = Numbering.after(self._first, self._numbering, twin, listed)
         self._count(self._numbering or previous)
+        numbers = self._own(np.array(list(listed.own_mah), np.int64)).tolist()
+        self.own_mah = own_mah = dict(zip(numbers, listed.own_mah.values(), strict=True))
         resurveyed, tabled = self._is_resurveyed(twin), not self._vast
         return _Effect(
             listed.tables_digest,
@@ -152,13 +155,14 @@ class RevisedSite(Site):
             self._listed_home().astype("<i4").tobytes() if resurveyed and tabled else None,
             listed.values_are,
             self.relays,
+            own_mah,
         )
 
     def _follow(self, previous: Site, twin: Site, packed: bytes) -> None:
         before = self._numbering
         if _basis(self) == _basis(previous):
             self._twin, effect = twin, _Effect(previous.tables_digest, None, [], False, False, None)
-            effect.relays = previous.relays
+            effect.relays, effect.own_mah = previous.relays, dict(previous.own_mah)
         elif packed:
             try:
                 effect = msgpack.decode(zlib.decompress(packed), type=_Effect)
@@ -170,7 +174,7 @@ class RevisedSite(Site):
         self._count(self._numbering or previous)
         self.tables_digest, self.resurveyed = effect.tables_digest, effect.resurveyed
         self._regauged = None if effect.regauged is None else np.array(effect.regauged, np.int64)
-        self._values_are, self.relays = effect.values_are, effect.relays
+        self._values_are, self.relays, self.own_mah = effect.values_are, effect.relays, effect.own_mah
         self.timed = self if effect.retimed else previous.timed
         if not self._vast:
             self.home = previous.home if effect.home is None else np.frombuffer(effect.home, "<i4")
@@ -290,7 +294,8 @@ class RevisedSite(Site):
             found = [settings.bridge, settings.radio, site.files.packed.get("links.csv")]
             if settings.bridge:
                 return [*found, sample_uc, site.lanes]
-            tables = site.in_use(nodes), site.sample_uc(nodes[: site.sensors])
+            sensors = nodes[: site.sensors]
+            tables = site.in_use(nodes), site.sample_uc(sensors), site.batteries(sensors)
             return found + [
                 each.tobytes() for each in (*tables, site.positions(nodes[: 0 if found[2] else None]))
             ]
@@ -502,7 +507,14 @@ def _basis(site: Site) -> list[object]:
     """All that its roster, its survey and its sensors' flash follow from."""
     settings, tables = site.settings, site.files.packed | {"site.toml": b""}
     channels = [(channel.name, channel.resolution, channel.sample_uc) for channel in site.channels]
-    return [tables, channels, settings.bridge, settings.radio, settings.readings]
+    return [
+        tables,
+        channels,
+        settings.bridge,
+        settings.radio,
+        settings.readings,
+        settings.battery.capacity_mah,
+    ]
 
 
 def _lanes(previous: Site, names: Sequence[str]) -> list[int]:

@@ -31,6 +31,8 @@ class Survey:
     """The sensors whose home this gateway is. Each has a path to it through other such sensors."""
     channel: NDArray[np.int32]
     sample_uc: NDArray[np.float64]
+    batteries: NDArray[np.float64]
+    """As `Site.batteries`."""
     starts: NDArray[np.int64]
     """Compressed rows: the links of position i are `starts[i]:starts[i + 1]`. Each link stands both ways."""
     peers: NDArray[np.int32]

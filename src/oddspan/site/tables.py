@@ -50,7 +50,7 @@ class TableSite(Site):
         self._nodes = Index(self.names, "node", _LISTED_IN, lambda name: own._passes_over(name))
         self._owners: dict[tuple[int, bool], NDArray[np.int64]] = {}
         self._readings_path = files.get("readings.csv") or files.get("readings.parquet")
-        self.gauges = Gauges(settings, self._roster)
+        self.gauges, self.own_mah = Gauges(settings, self._roster), self._roster.own_mah
         if self._readings_path:
             self.recording = Recording(self._readings_path, self.gauges, lambda: self._copy)
             if path := files.get("temperatures.csv") or files.get("temperatures.parquet"):
@@ -205,6 +205,8 @@ class TableSite(Site):
             digest.update(column.tobytes())
         if roster.per_kelvin.any():  # Without any, it stays the digest that earlier releases saved.
             digest.update((roster.per_kelvin + 0.0).tobytes())
+        if roster.own_mah:
+            digest.update(ascii(roster.own_mah).encode())
         return digest.digest()
 
     def _roster_identity(self) -> object:

@@ -118,15 +118,17 @@ class Conductor:
         neighbours: Callable[[int], list[int]] | None = None,
         watcher: Watcher | None = None,
         order: NDArray[Any] | None = None,
+        capacity_uc: Callable[[int], float] | None = None,
     ) -> None:
         """`neighbours` gives the gateways that might reach a gateway's sensors; by default, the next rows.
 
-        `order` is each sensor's place in the roster, unless that is its number.
+        `order` is each sensor's place in the roster, unless that is its number. `capacity_uc` gives a
+        sensor's battery, unless all have that of the `settings`.
         """
         self._order = order
         self._channels = [channel.within(len(home)) for channel in channels]
         self._lockstep, self._round_slots = lockstep, settings.round_slots
-        self._capacity_uc = settings.capacity_uc
+        self._capacity_uc = capacity_uc or (lambda _: settings.capacity_uc)
         judging_slots = min(JUDGING_SLOTS * (gateways - 1), MOST_JUDGING * settings.round_slots)
         self._judging_slots = 0 if lockstep else int(judging_slots)
         self.slack_slots = 0

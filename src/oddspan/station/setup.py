@@ -3,7 +3,6 @@
 from dataclasses import replace
 
 import numpy as np
-from msgspec import structs
 
 from oddspan.detect.plan import blind
 from oddspan.detect.query import ChannelQuery, Query
@@ -11,6 +10,7 @@ from oddspan.mesh.baselines import raw
 from oddspan.net.config import Cluster
 from oddspan.protocol.settings import Protocol, Settings
 from oddspan.settings.relays import RELAY
+from oddspan.settings.schema import UC_PER_MAH
 from oddspan.site.model import Site
 from oddspan.station.conductor import Conductor
 from oddspan.station.coverage import UNUSED
@@ -47,7 +47,6 @@ def conductor_for(site: Site, settings: Settings, lockstep: bool) -> Conductor:
         lane_of = np.array([*site.lanes, RELAY], np.int32)[lane_of]
     if site.renumbered:
         home = np.where(site.in_use(np.arange(site.sensors)), home, UNUSED)
-    settings = structs.replace(settings, capacity_uc=site.battery.capacity_uc)  # A revision may change it.
     return Conductor(
         channels,
         lane_of,
@@ -58,6 +57,7 @@ def conductor_for(site: Site, settings: Settings, lockstep: bool) -> Conductor:
         site.neighbour_gateways,
         watcher,
         site.order,
+        lambda sensor: site.capacity_mah(sensor) * UC_PER_MAH,
     )
 
 

@@ -12,12 +12,12 @@ from numpy.typing import ArrayLike, NDArray
 from scipy.special import stdtrit
 
 from oddspan.detect.exact import kth_gaps
-from oddspan.readings.roster import SAME_GAUGE, find_per_kelvin
+from oddspan.readings.roster import BATTERY, MAINS, SAME_GAUGE, find_batteries, find_per_kelvin
 from oddspan.readings.table import Table
 from oddspan.readings.units import unit_of
 from oddspan.readings.writing import write_csv
 from oddspan.settings import limits
-from oddspan.settings.schema import usual_k
+from oddspan.settings.schema import MAINS_MAH, usual_k
 from oddspan.settings.values import baselines
 from oddspan.site.history import History
 from oddspan.site.lines import Floats, Lines, fit_lines, medians
@@ -160,6 +160,7 @@ def _table_of(site: Site) -> Table:
         site.files.held()["sensors.csv"], ["sensor", "channel", *"xyz"], site.settings.readings.encoding
     )
     find_per_kelvin(table)
+    find_batteries(table)
     return table
 
 
@@ -228,6 +229,10 @@ def write_roster(site: Site, fits: list[Fit], path: Path) -> None:
     if marks := [own for _, own in _same_gauges(site)]:
         columns[SAME_GAUGE] = [" ".join(filter(None, own)) for own in zip(*marks, strict=True)]
     table = _table_of(site)
+    if table.has(BATTERY):
+        spelt = {mah: np.format_float_positional(mah, trim="-") for mah in site.own_mah.values()}
+        spelt |= {0: "", MAINS_MAH: MAINS}
+        columns[BATTERY] = [spelt[site.own_mah.get(each, 0)] for each in sensors.tolist()]
     # A place in the table, or the heading of a new column. The order stays, as it tells units from records.
     places: list[int | str] = [*range(len(table.header))]
     end = max(at for at, heading in enumerate(table.headings) if heading in columns) + 1

@@ -6,7 +6,7 @@ it has sent.
 
 from bisect import bisect_right
 from collections.abc import Iterable, Set
-from itertools import pairwise, repeat
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 from oddspan.mesh.config.layouts import MeshLayout, MeshLayouts
 from oddspan.mesh.config.letters import Calibration, Letter
 from oddspan.mesh.marks import SENSOR_BITS, SENSOR_MASK
+from oddspan.settings.schema import UC_PER_MAH
 from oddspan.site.model import Site
 
 
@@ -28,7 +29,7 @@ def _rewrites(before: Site, site: Site, sensors: NDArray[np.int64]) -> NDArray[n
     """Whose flash this revision changes."""
     changed: NDArray[np.bool_] = site.learning(sensors) != before.learning(sensors)
     changed |= site.regauged(sensors)
-    return changed | (site.battery.capacity_uc != before.battery.capacity_uc)
+    return np.asarray(changed | (site.capacities_mah(sensors) != before.capacities_mah(sensors)))
 
 
 def revisions_made(site: Site, sensors: list[int]) -> dict[int, list[int]]:
@@ -98,21 +99,25 @@ class MeshConfig:
         nodes = nodes[self._site.measures(nodes)]
         return dict(zip(nodes.tolist(), self._site.resolutions(nodes).tolist(), strict=True))
 
+    def own_capacity_uc(self, sensor: int) -> float:
+        """0 if it has the site's battery."""
+        return self._site.own_mah.get(sensor, 0) * UC_PER_MAH
+
     def _work_out(self, sensors: NDArray[np.int64]) -> dict[int, Expected]:
         """A version counts the sensor's own changes, so a mesh has few however many revisions it has had."""
         site = self._site
         versions, valid_from = np.zeros((2, len(sensors)), np.int64)
-        capacity_uc = 0.0
+        capacities_uc = np.zeros(len(sensors))
         for before, each in pairwise(site.lineage()):
             regauged = each.regauged(sensors)
-            if each.battery.capacity_uc != before.battery.capacity_uc:
-                capacity_uc = float(each.battery.capacity_uc)
+            now, was = each.capacities_mah(sensors), before.capacities_mah(sensors)
+            capacities_uc[now != was] = now[now != was] * UC_PER_MAH
             versions += _rewrites(before, each, sensors)
             valid_from[regauged] = versions[regauged]
         gauges = site.lanes_of(sensors), site.zeros(sensors), site.resolutions(sensors)
         columns = [column.tolist() for column in (versions, *gauges)]
         later = site.per_kelvin(sensors).tolist(), site.learning_changes(sensors).tolist()
-        calibrations = map(Calibration, *columns, repeat(capacity_uc), *later)
+        calibrations = map(Calibration, *columns, capacities_uc.tolist(), *later)
         return dict(zip(sensors.tolist(), map(Expected, calibrations, valid_from.tolist()), strict=True))
 
 

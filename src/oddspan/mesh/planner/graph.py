@@ -51,6 +51,7 @@ class Graph:
         self.positions = {node: at for at, node in enumerate(self.addresses)}
         self.size, self.root = len(self.nodes), len(self.nodes) - 1
         self.sample_uc: Floats = survey.sample_uc[kept]
+        self.batteries: Floats = survey.batteries[kept]
         tails = np.repeat(np.arange(len(kept)), np.diff(survey.starts))
         inner, position = kept[tails] & kept[survey.peers] & (survey.loss < 1), np.cumsum(kept) - 1
         self._link(position[tails[inner]], position[survey.peers[inner]], survey.loss[inner])

@@ -40,6 +40,7 @@ def lasting() -> float:
 
 class Wear:
     def __init__(self, graph: Graph) -> None:
+        self._batteries = graph.batteries[:-1]
         self._base_uc = graph.sample_uc + IDLE_UC
         foreseen, first_ring = self._base_uc + _LEAF_UC, graph.heads[graph.edges(graph.root)]
         foreseen[first_ring] += _ROOT_UC * min(1, graph.size / 6000) ** 0.6 / max(1, len(first_ring))
@@ -70,7 +71,7 @@ class Wear:
 
     def excess(self) -> Floats:
         """The logarithm of each node's price."""
-        level, spent_uc = self.mean_uc[:-1], self.spent_uc[:-1]
+        level, spent_uc = self.mean_uc[:-1] / self._batteries, self.spent_uc[:-1] / self._batteries
         if 2 * np.isfinite(spent_uc).sum() > len(level):
             level = level + np.nan_to_num(spent_uc - np.nanmedian(spent_uc)) / _LEFT_ROUNDS
         if not len(level):

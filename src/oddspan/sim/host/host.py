@@ -22,7 +22,7 @@ from oddspan.sim.border import Border, Crossing
 from oddspan.sim.host.pages import gather_pages
 from oddspan.sim.medians import HostMedians
 from oddspan.sim.medium import Medium, WorldChange
-from oddspan.sim.meter import PER_UC, Airtime
+from oddspan.sim.meter import Airtime
 from oddspan.sim.outputs import MeterTotals, start_part
 from oddspan.sim.share import Share, Staging
 from oddspan.site.history import History
@@ -186,10 +186,14 @@ class Host(ABC):
 
     def _health(self, airtime: Airtime) -> HostHealth:
         raw_bytes = float(self._raw_bytes[self._medium.powered()].sum())
-        meters, capacity = self._medium.world.meters, self._share.site.battery.capacity_uc * PER_UC
-        left_share = (1 - (meters.radio + meters.rest - meters.earlier) / capacity).clip(0)
+        meters = self._medium.world.meters
         return self._gauge.report(
-            airtime.round, airtime.air_bytes, raw_bytes, *meters.last_round(), left_share
+            airtime.round,
+            airtime.air_bytes,
+            raw_bytes,
+            *meters.last_round(),
+            meters.left_shares(),
+            meters.batteries,
         )
 
     def _report(self, report: HostToStation) -> None:
