@@ -44,3 +44,17 @@ A private word that the manual never used, such as *picture* or *errand*, went f
 | Drop dateutil, or SOCKS | Files and proxies that work with 0.3.0 would be refused |
 | polars in place of the readings' spool | Not tried. It means rewriting the path of every reading |
 | uvicorn's own limits in place of `web/acceptor.py` | Not tried. The acceptor keeps file descriptors free for the store |
+
+## Packages of one job
+
+At 86efb4f8 `site/` held the model, the readers of files and the tuning, and `net`, `log`, `api` and `alarms` imported their messages from the firmware.
+61dc86a1 moved modules and changed no behaviour. A script did it, so that a patch in progress could be moved the same way.
+
+| choice | why |
+|---|---|
+| `settings/` is a package of its own | The readers need the settings, and the site needs the readers. With the settings left in `site/`, the two packages import each other |
+| The built-in bridge stays in `site/` | Opening a folder must be able to give it |
+| `exports/` and `diagnostics/` stay | The web imports both, so they cannot lie with the command |
+| `Mandate.wards`, the spool's `eras` and the index's `sheaves` keep their names | They are on the wire or on users' disks |
+
+The script replaced words without regard to their sense. "Era" had two, so the station's view of its log became a "revision interval", and had to be renamed again.
