@@ -35,17 +35,15 @@ def answers_of_any_clock_joined():
 
 
 def stations_tell_no_names():
-    return patch.object(Clock, "names", lambda own, revision_interval: ())
+    return patch.object(Clock, "names", lambda own, log_view: ())
 
 
 def station_adds_what_it_knows_by_now():
     drain = Clock.drain
 
-    def adding(own, revision_interval, now_s):
-        words, decisions = drain(own, revision_interval, now_s)
-        return words, [
-            structs.replace(each, after=merged(each.after, revision_interval.names)) for each in decisions
-        ]
+    def adding(own, log_view, now_s):
+        words, decisions = drain(own, log_view, now_s)
+        return words, [structs.replace(each, after=merged(each.after, log_view.names)) for each in decisions]
 
     return patch.object(Clock, "drain", adding)
 

@@ -126,8 +126,8 @@ def hosts_draw_clocks():
     """A start gives the hosts' rounds a new clock, so their ticks need not stay the rounds' numbers."""
     end_waiting = Clock._end_waiting
 
-    def drawing(clock, revision_interval, now_s):
-        end_waiting(clock, revision_interval, now_s)
+    def drawing(clock, log_view, now_s):
+        end_waiting(clock, log_view, now_s)
         if clock.state is ClockState.STARTING and clock.start:
             clock.id = clock.start
 
@@ -139,7 +139,7 @@ def hosts_lag_behind_the_log():
     return patch.multiple(
         Clock,
         _first_slot=lambda clock: max(clock._peers.ready.values()) // clock.round_slots * clock.round_slots,
-        _catch_up=lambda clock, next_round, revision_interval: None,
+        _catch_up=lambda clock, next_round, log_view: None,
     )
 
 

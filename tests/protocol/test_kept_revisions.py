@@ -14,7 +14,7 @@ from oddspan.protocol import kept
 from oddspan.protocol.messages import Notice, StationToGateway
 from oddspan.site.history import History
 from oddspan.site.load import load_site
-from oddspan.station.peers import RevisionInterval
+from oddspan.station.peers import LogView
 
 ALONE = StationToGateway(2, clock=0, log="log", alone=True)
 LEADER = StationToGateway(3, leads=True, clock=0, log="log")
@@ -141,7 +141,7 @@ def test_a_failed_write_is_tried_again_and_logged_once(tmp_path, history, caplog
 @pytest.mark.parametrize(("term", "lost", "alone"), [(2, False, True), (2, True, False), (3, False, False)])
 def test_a_station_asks_for_them_only_without_a_pair_and_on_its_own_disk(history, term, lost, alone):
     port_server = wired(history.first(1), term)
-    port_server.revision_interval = RevisionInterval(lost=lost, last_loss=7)
+    port_server.log_view = LogView(lost=lost, last_loss=7)
     reply = report(port_server, 0, 0, 0, running=False)[0]
     assert (reply.alone, reply.last_loss) == (alone, 7)
 

@@ -15,7 +15,7 @@ from oddspan.protocol.wire import Ask
 from oddspan.settings.limits import MAX_ROUNDS
 from oddspan.sim.host.paced import PacedHost
 from oddspan.station.clock import GATHER_S, REGATHER_S
-from oddspan.station.peers import RevisionInterval
+from oddspan.station.peers import LogView
 from oddspan.station.port_server import PortServer
 
 DAY_S = 86_400
@@ -31,7 +31,7 @@ def wired(site):
     port_server = PortServer(
         Cluster("", (Station("a", "127.0.0.1:1"), Station("b", "127.0.0.1:2")), gateways=2), site
     )
-    port_server.revision_interval = RevisionInterval("log", 0, DAY_S)
+    port_server.log_view = LogView("log", 0, DAY_S)
     port_server.lead(3, 0)
     return port_server
 
@@ -75,7 +75,7 @@ def test_a_gateway_that_restarts_joins_the_running_clock_as_it_stands_now(wired)
 def test_a_verdict_has_what_its_gateways_knew_and_not_what_the_station_knows_by_now(wired):
     for gateway, name in enumerate([RoundName(5, 9), RoundName(6, 2)]):
         report(wired, gateway, 0, 300, clock_id=7, told=[answer(gateway, 0)], after={0: (name,)})
-    wired.revision_interval = wired.revision_interval._replace(names=(RoundName(5, 20),))
+    wired.log_view = wired.log_view._replace(names=(RoundName(5, 20),))
     reply, (decision,) = report(wired, 0, 30, ROUND, clock_id=7)
     assert (decision.name, decision.after) == ((7, 0), ((5, 9), (6, 2)))
     assert set(reply.names) == {(5, 20), (7, 0)}
@@ -85,7 +85,7 @@ def test_a_round_without_answers_comes_only_after_what_a_gateway_knew_during_it(
     """Otherwise its refusal could lead the log from a later clock back to the older verdicts of this one."""
     for gateway in 0, 1:
         report(wired, gateway, 0, 0, clock_id=7, known=(RoundName(5, 9),))
-    wired.revision_interval = wired.revision_interval._replace(names=(RoundName(5, 20),))
+    wired.log_view = wired.log_view._replace(names=(RoundName(5, 20),))
     (refusal,) = report(wired, 0, 30, ROUND, clock_id=7, known=(RoundName(5, 15),))[1]
     assert (refusal.name, refusal.after) == ((7, 0), ((5, 9),))
 
@@ -149,7 +149,7 @@ def test_one_huge_slot_does_not_move_the_clock(site, fields, connected):
 
 def test_a_leap_that_the_log_s_age_allows_counts_only_on_a_new_connection(site):
     port_server = port_server_for(site, 2)
-    port_server.revision_interval = RevisionInterval(age_s=DAY_S)
+    port_server.log_view = LogView(age_s=DAY_S)
     connect(port_server, 0)
     with pytest.raises(DecodeError, match="leaps"):
         tell(port_server, 0, 1, 4000 * ROUND)
@@ -192,7 +192,7 @@ def test_the_clock_of_another_log_counts_for_nothing(wired):
 
 
 def test_real_gateways_go_on_beyond_the_rounds_that_a_site_may_have(wired):
-    wired.revision_interval = RevisionInterval("log", MAX_ROUNDS, DAY_S)
+    wired.log_view = LogView("log", MAX_ROUNDS, DAY_S)
     wired.lead(3, MAX_ROUNDS)
     for gateway in 0, 1:
         report(wired, gateway, 0, MAX_ROUNDS * ROUND, told=[answer(gateway, MAX_ROUNDS)])
@@ -280,7 +280,7 @@ def test_a_running_host_takes_the_clock_only_from_the_station_that_it_obeys(site
 @pytest.mark.parametrize("outdated", [False, True])
 def test_a_station_that_is_alone_on_a_backup_starts_no_host(site, outdated):
     port_server = port_server_for(site, 1)
-    port_server.revision_interval = RevisionInterval(outdated=outdated)
+    port_server.log_view = LogView(outdated=outdated)
     assert (tell(port_server, 0, 0, 0, running=False)[0][0].clock is None) == outdated
 
 

@@ -53,9 +53,7 @@ def saved_at_s(folder, saving_s):
     for slot in range(300, 3000 * len(saving_s), 10):
         told = [Answer(0, slot // 3000, 300, [], [], [], [], [], 1, 200)] * (slot % 3000 == 300)
         port_server.receive(0, HostToStation(slot, told=told, pace=slot), now_s := slot / 100)
-        port_server.revision_interval = port_server.revision_interval._replace(
-            saved=sum(each <= now_s for each in saved_s)
-        )
+        port_server.log_view = port_server.log_view._replace(saved=sum(each <= now_s for each in saved_s))
         saved_s += [now_s + saving_s[each.round] for each in port_server.drain(now_s)[1]]
     assert len(saved_s) == len(saving_s)
     return [each - 30 * number for number, each in enumerate(saved_s)]

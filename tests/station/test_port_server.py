@@ -144,7 +144,7 @@ def test_time_stands_still_without_hosts_and_goes_on_from_the_first_round_not_be
 
 def stopped_in_round_7(port_server):
     """With all stations in touch, and seven rounds saved."""
-    port_server.revision_interval = port_server.revision_interval._replace(saved=7, saving=True)
+    port_server.log_view = port_server.log_view._replace(saved=7, saving=True)
     port_server.lead(4, 7)
     connect(port_server, 7 * ROUND + 5)
     port_server.peer_down(1)
@@ -172,9 +172,7 @@ def test_no_round_is_played_again_that_an_absent_station_may_have_judged(port_se
 
 
 def test_hosts_that_are_ahead_of_a_restored_log_are_started_only_once_they_know_of_its_loss(port_server):
-    port_server.revision_interval = port_server.revision_interval._replace(
-        saved=3, last_loss=55, earlier_losses=(0,)
-    )
+    port_server.log_view = port_server.log_view._replace(saved=3, last_loss=55, earlier_losses=(0,))
     port_server.lead(4, 3)
     assert start_told(port_server, 60, last_loss=0) is None
     tell(port_server, 0, 61, 0, running=False, last_loss=55)

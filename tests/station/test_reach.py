@@ -17,7 +17,7 @@ from oddspan.protocol.names import FIRST_CLOCK, RoundName
 from oddspan.protocol.revisions import Follower, lent
 from oddspan.site.history import History
 from oddspan.site.load import load_site
-from oddspan.station.peers import RevisionInterval
+from oddspan.station.peers import LogView
 from oddspan.station.setup import settings_for
 
 
@@ -160,7 +160,7 @@ def test_a_lone_station_borrows_no_revision_from_before_a_restore(
     port_server, revisions, replies = wired(history.first(1), term=2), [], []
     stamp = {"revision": 1, "digest": history.digests[1], "last_loss": last_loss}
     for now_s in range(6):
-        port_server.revision_interval = RevisionInterval(
+        port_server.log_view = LogView(
             lost=on_a_backup_first and now_s < 3, last_loss=7, earlier_losses=(0, 5)
         )
         replies.append(report(port_server, 0, now_s, 100 * now_s, revisions=revisions, **stamp)[0])
@@ -171,7 +171,7 @@ def test_a_lone_station_borrows_no_revision_from_before_a_restore(
 @pytest.mark.parametrize(("last_loss", "vouched"), [(0, True), (9, False)])
 def test_a_lone_station_vouches_for_a_revision_that_it_passes_to_a_new_gateway(history, last_loss, vouched):
     port_server, stamp = wired(history.first(1), term=2), {"revision": 1, "digest": history.digests[1]}
-    port_server.revision_interval = RevisionInterval(last_loss=7, earlier_losses=(0,))
+    port_server.log_view = LogView(last_loss=7, earlier_losses=(0,))
     reply, _ = report(port_server, 0, 0, 0, last_loss=7, **stamp)
     report(port_server, 0, 1, 100, revisions=lent(history, reply), last_loss=7, **stamp)
     reply, _ = report(port_server, 1, 2, 200, last_loss=last_loss, **stamp)
@@ -180,7 +180,7 @@ def test_a_lone_station_vouches_for_a_revision_that_it_passes_to_a_new_gateway(h
 
 def test_a_lone_station_does_not_take_back_what_another_station_gives_a_gateway(history):
     port_server = wired(history.first(1), term=2)
-    port_server.revision_interval = RevisionInterval(last_loss=7, earlier_losses=(0,))
+    port_server.log_view = LogView(last_loss=7, earlier_losses=(0,))
     report(port_server, 0, 0, 0, digest=history.digests[0], last_loss=0)
     stamp = {"revision": 1, "digest": history.digests[1], "last_loss": 0}
     assert not any(report(port_server, 0, now_s, 100 * now_s, **stamp)[0].kept for now_s in range(1, 6))
@@ -198,7 +198,7 @@ def test_a_backup_passes_no_revision_to_a_gateway_that_knows_of_a_restore_that_t
 ):
     history = revised(history.first(1), tmp_path / "other", {"k = 3": "k = 2"})
     port_server, stamp = wired(history.first(1), term=2), {"revision": 1, "digest": history.digests[1]}
-    port_server.revision_interval = RevisionInterval(lost=True)
+    port_server.log_view = LogView(lost=True)
     reply, _ = report(port_server, 0, 0, 0, last_loss=lenders, **stamp)
     report(port_server, 0, 1, 100, revisions=lent(history, reply), last_loss=lenders, **stamp)
     report(port_server, 0, 4, 400, told=[structs.replace(answer(0, 0), **stamp)], last_loss=lenders, **stamp)
@@ -208,7 +208,7 @@ def test_a_backup_passes_no_revision_to_a_gateway_that_knows_of_a_restore_that_t
 
 def test_a_backup_covers_a_gateway_that_has_missed_a_saved_revision(history, tmp_path):
     port_server, stamp, _ = borrowing(revised(history.first(1), tmp_path / "other", {"k = 3": "k = 2"}))
-    port_server.revision_interval = RevisionInterval(lost=True)
+    port_server.log_view = LogView(lost=True)
     report(port_server, 1, 2, 200, digest=history.digests[0])
     report(port_server, 0, 3, 300, told=[structs.replace(answer(0, 0), **stamp)], **stamp)
     reply, _ = report(port_server, 1, 3, 300, digest=history.digests[0])
@@ -221,9 +221,7 @@ def test_a_lost_revision_that_is_borrowed_after_a_second_rebuild_from_one_backup
     stations.run_until(stations.leader, 30)
     first, second = (stations.machines["a"].disk.synced.disks.replacing("b", kept=1) for _ in range(2))
     port_server = wired(history.first(1), term=2)
-    port_server.revision_interval = RevisionInterval(
-        last_loss=second.last_loss, earlier_losses=second.earlier_losses
-    )
+    port_server.log_view = LogView(last_loss=second.last_loss, earlier_losses=second.earlier_losses)
     stamp = {"revision": 1, "digest": history.digests[1]}
     reply, _ = report(port_server, 0, 0, 0, last_loss=first.last_loss, **stamp)
     reply, _ = report(
@@ -265,7 +263,7 @@ def test_a_station_goes_back_to_its_log_when_a_borrowed_revision_is_taken_back(h
     port_server, stamp, _ = borrowing(history)
     report(port_server, 0, 4, 400, told=[structs.replace(answer(0, 0), **stamp)], **stamp)
     if paired:
-        port_server.revision_interval = RevisionInterval(saving=True)
+        port_server.log_view = LogView(saving=True)
         port_server.lead(3, 1)
     told = [structs.replace(answer(0, 1), digest=history.digests[0])]
     report(port_server, 0, 33, ROUND + 300, told=told, digest=history.digests[0])
@@ -312,10 +310,10 @@ def gone_on_and_back(history, told):
     for gateway in 0, 1:
         report(port_server, gateway, 0, 0)
     port_server.follow(history, 0)
-    port_server.revision_interval = RevisionInterval(names=(RoundName(FIRST_CLOCK, 2),))
+    port_server.log_view = LogView(names=(RoundName(FIRST_CLOCK, 2),))
     port_server.lead(2, 3)
     report(port_server, 0, 90, 3 * ROUND + 300, told=[*told, structs.replace(answer(0, 3), **stamp)], **stamp)
-    port_server.revision_interval = RevisionInterval(names=(RoundName(FIRST_CLOCK, 0),))
+    port_server.log_view = LogView(names=(RoundName(FIRST_CLOCK, 0),))
     port_server.lead(3, 1)
     return report(port_server, 0, 120, 4 * ROUND, **stamp)[1]
 

@@ -33,7 +33,7 @@ from oddspan.protocol.messages import REPEATED_SLOTS, REPORT_S, GatewayToStation
 from oddspan.protocol.names import CLOCK_BITS, FIRST_CLOCK, Names, RoundName, merged
 from oddspan.settings.schema import SLOTS_PER_SECOND
 from oddspan.station.conductor import KEPT_ROUNDS
-from oddspan.station.peers import Arrival, Peers, RevisionInterval
+from oddspan.station.peers import Arrival, LogView, Peers
 from oddspan.station.succession import Succession
 
 GATHER_S: Final = 30.0
@@ -182,28 +182,26 @@ class Clock:
 
     # What the log says
 
-    def lead(self, term: int | None, next_round: int, revision_interval: RevisionInterval) -> None:
+    def lead(self, term: int | None, next_round: int, log_view: LogView) -> None:
         self.term, self.next_tick = term, self._decided
         self._forsaken = None if term is None else self._forsaken
-        self._catch_up(next_round, revision_interval)
+        self._catch_up(next_round, log_view)
         self._conductor.lead(self.term, self.next_tick)
 
-    def follow_log(
-        self, saved: int, next_round: int, unsure: bool, revision_interval: RevisionInterval
-    ) -> None:
+    def follow_log(self, saved: int, next_round: int, unsure: bool, log_view: LogView) -> None:
         self._unsure = unsure
-        self._catch_up(next_round, revision_interval)
-        last = (revision_interval.last_name,) if revision_interval.last_name else ()
+        self._catch_up(next_round, log_view)
+        last = (log_view.last_name,) if log_view.last_name else ()
         self._conductor.lead(self.term, _tick_after(last, self.id) if self._live else saved)
 
-    def _catch_up(self, next_round: int, revision_interval: RevisionInterval) -> None:
+    def _catch_up(self, next_round: int, log_view: LogView) -> None:
         self.expected = next_round
         if not self._keeps_hosts_clock():
             self._outrun = 0
         elif next_round > max(self.next_tick, self._unbegun):
             self._outrun = next_round
-        unjudged = revision_interval.saved if next_round <= self._outrun else next_round
-        tick = _tick_after(revision_interval.names, self.id) if self._live else unjudged
+        unjudged = log_view.saved if next_round <= self._outrun else next_round
+        tick = _tick_after(log_view.names, self.id) if self._live else unjudged
         self.next_tick = max(self.next_tick, tick)
         self.latest = max(self.latest, (tick - 1) * self.round_slots)
         if not self._live and self.start < tick * self.round_slots:
@@ -225,7 +223,7 @@ class Clock:
 
     # What the peers say
 
-    def believes(self, peer: int, report: GatewayToStation, revision_interval: RevisionInterval) -> bool:
+    def believes(self, peer: int, report: GatewayToStation, log_view: LogView) -> bool:
         """Whether its clock can be so far on. Raises DecodeError if no new clock can mend that."""
         slot, before = report.furthest(self.round_slots), self._peers.running.get(peer)
         # If the leap was no slip, the peer says the same when it has connected again.
@@ -233,29 +231,23 @@ class Clock:
         if before and same_clock and slot > max(before.slot, self.latest) + LEAP_ROUNDS * self.round_slots:
             raise DecodeError("a clock that leaps")
         logged = (
-            max(revision_interval.saved, self.expected, _tick_after(revision_interval.names, report.clock_id))
+            max(log_view.saved, self.expected, _tick_after(log_view.names, report.clock_id))
             * self.round_slots
         )
         speed = self._cluster.speed if report.running or self._live else MAX_SPEED
-        least = (
-            slot
-            - max(revision_interval.age_s, 0) * speed * SLOTS_PER_SECOND
-            - SLACK_ROUNDS * self.round_slots
-        )
+        least = slot - max(log_view.age_s, 0) * speed * SLOTS_PER_SECOND - SLACK_ROUNDS * self.round_slots
         known = chain((logged, self.latest, self.start), self._peers.ready.values())
         possible = any(each >= least for each in known)
         if not (possible or self._live):
             raise DecodeError("a clock that is further on than the log is old")
         return possible
 
-    def hear(
-        self, peer: int, report: GatewayToStation, revision_interval: RevisionInterval, now_s: float
-    ) -> None:
+    def hear(self, peer: int, report: GatewayToStation, log_view: LogView, now_s: float) -> None:
         if outran := self._is_held(peer) and peer in self._peers.running:
             self._peers.discount(peer)
         if outran or self._has_gone_back(report):
-            self._change_to(FIRST_CLOCK, revision_interval)
-        unheard = peer not in self._peers.running and self._has_leapt_unheard(report, revision_interval)
+            self._change_to(FIRST_CLOCK, log_view)
+        unheard = peer not in self._peers.running and self._has_leapt_unheard(report, log_view)
         if self.term is not None and (unheard or self._has_leapt(report, now_s)):
             self._forsaken = report.clock_id
             for each in [*self._peers.running] if report.clock_id == self.id else ():
@@ -270,7 +262,7 @@ class Clock:
             self._review(peer)
         # One that is ahead may run on to the round's end, so it joins early only as the others answer.
         self._settle(
-            revision_interval,
+            log_view,
             now_s,
             self.round_slots // 4 if report.told and peer in self._peers.running else 0,
         )
@@ -284,12 +276,12 @@ class Clock:
         slot, since_s = self._reached
         return report.slot - slot > self._most_slots(now_s - since_s)
 
-    def _has_leapt_unheard(self, report: GatewayToStation, revision_interval: RevisionInterval) -> bool:
+    def _has_leapt_unheard(self, report: GatewayToStation, log_view: LogView) -> bool:
         """Since the last saved round, by both ends' wall clocks. So one that is slow hides no round."""
-        if not (self._live and report.running and report.began and revision_interval.last):
+        if not (self._live and report.running and report.began and log_view.last):
             return False
-        (clock_id, tick), time_ms = revision_interval.last
-        passed_s = max(revision_interval.wall_s, sum(report.began) / 1000) - time_ms / 1000
+        (clock_id, tick), time_ms = log_view.last
+        passed_s = max(log_view.wall_s, sum(report.began) / 1000) - time_ms / 1000
         most = self._most_slots(passed_s + SLEW_MS / 1000)
         return clock_id == report.clock_id and passed_s >= 0 and report.slot - tick * self.round_slots > most
 
@@ -327,12 +319,12 @@ class Clock:
         joins = self.state is ClockState.RUNNING and peer not in self._peers.running
         return not (joins and report.slot > self.latest + lead_slots and self._any_running_gateway())
 
-    def _settle(self, revision_interval: RevisionInterval, now_s: float, lead_slots: int = 0) -> None:
+    def _settle(self, log_view: LogView, now_s: float, lead_slots: int = 0) -> None:
         peers = self._peers
         self._count_peers()
         if self._live and peers.apart and not peers.running:
             ids = Counter(arrivals[-1].report.clock_id for arrivals in peers.apart.values())
-            self._change_to(ids.most_common(1)[0][0], revision_interval)
+            self._change_to(ids.most_common(1)[0][0], log_view)
             self._on(ClockEvent.OTHER_CLOCK)
         for peer, arrivals in list(peers.apart.items()):
             if self._fits(peer, arrivals[-1].report, lead_slots):
@@ -343,7 +335,7 @@ class Clock:
             self._muster = _Muster(now_s)
             self._muster.present.update(peers.ready)
 
-    def _change_to(self, clock_id: int, revision_interval: RevisionInterval) -> None:
+    def _change_to(self, clock_id: int, log_view: LogView) -> None:
         self._feed(self._muster.reports)
         if self._after:
             self._conductor.tick((max(self._after) + 1) * self.round_slots)
@@ -353,7 +345,7 @@ class Clock:
         self._conductor.rewind()
         for peer, report in list(self._peers.running.items()):
             self._run(peer, Arrival(report, self._muster.began_s))
-        self.lead(self.term, self.expected, revision_interval)
+        self.lead(self.term, self.expected, log_view)
 
     def _run(self, peer: int, arrival: Arrival) -> None:
         (report, at_s), peers = arrival, self._peers
@@ -440,12 +432,12 @@ class Clock:
 
     # What comes of it
 
-    def drain(self, revision_interval: RevisionInterval, now_s: float) -> tuple[Words, list[Decision]]:
+    def drain(self, log_view: LogView, now_s: float) -> tuple[Words, list[Decision]]:
         if self.state is ClockState.GATHERING:
             self._end_gathering(now_s)
-        self._settle(revision_interval, now_s)
+        self._settle(log_view, now_s)
         if self.state is ClockState.WAITING:
-            self._end_waiting(revision_interval, now_s)
+            self._end_waiting(log_view, now_s)
         running = self.state is ClockState.RUNNING
         if (
             self._live
@@ -457,8 +449,8 @@ class Clock:
             self._conductor.tick(min(self.slot + int(passed_s * SLOTS_PER_SECOND), last))
         judging = running or (self.state is not ClockState.GATHERING and now_s >= self._return_s)
         words, decisions = self._judge() if judging else ([], [])
-        if revision_interval.last_name and revision_interval.last_name.clock == self.id:
-            self._conductor.forget(revision_interval.last_name.tick)
+        if log_view.last_name and log_view.last_name.clock == self.id:
+            self._conductor.forget(log_view.last_name.tick)
         ended, self._ended = self._ended, []
         return words, ended + decisions
 
@@ -475,20 +467,20 @@ class Clock:
         self._feed(muster.reports, 0 if whole else muster.round)
         muster.reports = []
 
-    def _end_waiting(self, revision_interval: RevisionInterval, now_s: float) -> None:
-        if self.term is None or (not self._live and self._awaits_restore(revision_interval)):
+    def _end_waiting(self, log_view: LogView, now_s: float) -> None:
+        if self.term is None or (not self._live and self._awaits_restore(log_view)):
             return
         muster, peers, start = self._muster, self._peers, self._first_slot()
         if not start or (peers.connected > len(peers.ready) and not self._live):
             muster.expecting_s = now_s
         until_s = min(muster.expecting_s + REGATHER_S, muster.arrived_s + GATHER_S)
-        replays, knows_all = self._can_replay(start), revision_interval.saving and not self._unsure
+        replays, knows_all = self._can_replay(start), log_view.saving and not self._unsure
         if (len(peers.ready) < peers.count or (replays and not knows_all)) and now_s <= until_s:
             return
         if replays and knows_all:
             start = self.latest = self.next_tick * self.round_slots
         if self._live:
-            self._change_to(draw_clock_id(), revision_interval)
+            self._change_to(draw_clock_id(), log_view)
             start += len(self._ended) * self.round_slots
             self._zero_s, self.next_tick = now_s - start / SLOTS_PER_SECOND, start // self.round_slots
             self._decided = self.next_tick
@@ -502,16 +494,14 @@ class Clock:
             for gateway in gateways if peer in peers.ready else ():
                 self._expect(gateway)
 
-    def _awaits_restore(self, revision_interval: RevisionInterval) -> bool:
+    def _awaits_restore(self, log_view: LogView) -> bool:
         """Hosts' readings can wait until it is known what the log has lost, and until the hosts know too.
 
         They then go back to its end. A backup may also lack a revision that they have forgotten.
         """
         peers, end = self._peers, self.next_tick * self.round_slots
         ahead = (peers.last[peer] for peer, slot in peers.ready.items() if slot > end)
-        return revision_interval.outdated or any(
-            report.last_loss in revision_interval.earlier_losses for report in ahead
-        )
+        return log_view.outdated or any(report.last_loss in log_view.earlier_losses for report in ahead)
 
     def _can_replay(self, unbegun_slot: int) -> bool:
         """Whether all hosts can go back to a begun round that has neither a verdict nor an Answer here."""
@@ -540,10 +530,10 @@ class Clock:
                 named.append(structs.replace(decision, clock=self.id, after=tuple(sorted(after))))
         return words, named
 
-    def names(self, revision_interval: RevisionInterval) -> Names:
+    def names(self, log_view: LogView) -> Names:
         """The rounds that this station knows to have begun."""
         overheard = [RoundName(self.id, max(self._after))] if self._after else []
-        return merged(overheard, revision_interval.names)
+        return merged(overheard, log_view.names)
 
     def slot_to_tell(self, now_s: float) -> int | None:
         """None while time stands still."""

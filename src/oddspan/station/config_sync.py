@@ -13,7 +13,7 @@ from oddspan.log.revisions import notes_of, seal_of
 from oddspan.protocol.messages import LAST_RESORT, GatewayToStation, StationToGateway
 from oddspan.protocol.revisions import RevisionPull, RevisionPush
 from oddspan.site.history import History
-from oddspan.station.peers import Peers, RevisionInterval
+from oddspan.station.peers import LogView, Peers
 from oddspan.station.succession import Succession
 
 
@@ -36,7 +36,7 @@ class ConfigSync:
         self._had: dict[int, int] = {}
         """The highest revision that each of those has reported there, unless the log has lost that."""
         self._restore = False, 0
-        """The revision interval's `lost` and `last_loss`, under which it has borrowed."""
+        """The log's `lost` and `last_loss`, under which it has borrowed."""
         self._seal = b"", b""
         """A history's digest, and the seal of its borrowed revisions."""
 
@@ -52,31 +52,29 @@ class ConfigSync:
         """The ticks in which revisions were due will not come, so all are due at once."""
         self._dispatch.due_at_once(self.judged)
 
-    def heed(self, revision_interval: RevisionInterval) -> None:
+    def heed(self, log_view: LogView) -> None:
         """A loan ends with a restore, which may have lost its revisions, or once a pair can be asked."""
-        before, self._restore = self._restore, (revision_interval.lost, revision_interval.last_loss)
-        restored = bool(revision_interval.last_loss) and self._restore != before
+        before, self._restore = self._restore, (log_view.lost, log_view.last_loss)
+        restored = bool(log_view.last_loss) and self._restore != before
         if restored:
             self.borrowed, self._seal, self._had = {}, (b"", b""), {}
-        if restored or (revision_interval.saving and not self.stands_in):
+        if restored or (log_view.saving and not self.stands_in):
             self._loan.end()
             self._follow_loan()
 
-    def hear(
-        self, peer: int, report: GatewayToStation, revision_interval: RevisionInterval, now_s: float
-    ) -> bool:
+    def hear(self, peer: int, report: GatewayToStation, log_view: LogView, now_s: float) -> bool:
         """Whether its revisions are the log's and, if it waits to start, it has them all."""
-        self.heed(revision_interval)
-        if not (lost := self._has_lost_revisions(report, revision_interval)):
+        self.heed(log_view)
+        if not (lost := self._has_lost_revisions(report, log_view)):
             self._had[peer] = max(self._had.get(peer, 0), report.revision)
         if self.stands_in and not lost:
-            self._borrow(peer, report, revision_interval, now_s)
+            self._borrow(peer, report, log_view, now_s)
         else:
             self._relending.pop(peer, None)
         self._greeted.add(peer)
         dispatch = self._dispatch_to(peer)
         # A peer that has got them while connected has them from a station, which may know of a later loss.
-        whole = revision_interval.saving or peer not in self._had
+        whole = log_view.saving or peer not in self._had
         sound = dispatch.hear(peer, report, now_s, whole and self.conducts)
         return sound and (report.running or not dispatch.lacks(report))
 
@@ -86,21 +84,19 @@ class ConfigSync:
         self._relending.pop(peer, None)
         self._had.pop(peer, None)
 
-    def fill(self, peer: int, reply: StationToGateway, revision_interval: RevisionInterval) -> None:
+    def fill(self, peer: int, reply: StationToGateway, log_view: LogView) -> None:
         reply.alone, reply.last_loss = (
-            self.stands_in and not revision_interval.lost,
-            revision_interval.last_loss,
+            self.stands_in and not log_view.lost,
+            log_view.last_loss,
         )
-        reply.digest = b"" if revision_interval.lost else self.logged.digests[-1]
+        reply.digest = b"" if log_view.lost else self.logged.digests[-1]
         self._dispatch_to(peer).fill(peer, reply)
         self._loan.fill(peer, reply)
         reply.borrows = reply.term == LAST_RESORT  # Or it would outrank a station that does.
         report = self._peers.last.get(peer)
         if report is None or not report.running or report.revision <= self.logged.site.revision:
             return
-        if self._predates_loss(report, revision_interval) and self.history.has(
-            report.revision, report.digest
-        ):
+        if self._predates_loss(report, log_view) and self.history.has(report.revision, report.digest):
             reply.digest = report.digest  # Or its `last_loss` would pass the borrowed revisions off as lost.
         if self.stands_in:
             # Another stand-in may have the peer's revision in its log, and then goes first.
@@ -136,12 +132,10 @@ class ConfigSync:
     def _dispatch_to(self, peer: int) -> RevisionPush:
         return self._relending.get(peer, self._dispatch) if self._loan.is_open else self._dispatch
 
-    def _borrow(
-        self, peer: int, report: GatewayToStation, revision_interval: RevisionInterval, now_s: float
-    ) -> None:
+    def _borrow(self, peer: int, report: GatewayToStation, log_view: LogView, now_s: float) -> None:
         """A peer that forgets revisions while connected was told to. One that restarts has lost them."""
         forgot = peer == self._loan.deposit_exchange or report.revision < self._had[peer]
-        missed = not forgot and self._source_knows(report.last_loss, revision_interval)
+        missed = not forgot and self._source_knows(report.last_loss, log_view)
         # It is not told when a borrowed revision is due, and a pair may be about to tell this peer.
         last = self._conductor.begun if report.running else self.history.site.revision
         lacks = max(report.revision, self.logged.site.revision) < last
@@ -155,26 +149,26 @@ class ConfigSync:
             self._loan.hear(peer, report, now_s)
             self._follow_loan()
 
-    def _source_knows(self, loss: int | None, revision_interval: RevisionInterval) -> bool:
+    def _source_knows(self, loss: int | None, log_view: LogView) -> bool:
         """Otherwise the borrowed revisions may be among what was lost then."""
         return self._loan.last_loss is None or loss in (
             None,
             0,
             self._loan.last_loss,
-            *revision_interval.earlier_losses,
+            *log_view.earlier_losses,
         )
 
-    def _predates_loss(self, report: GatewayToStation, revision_interval: RevisionInterval) -> bool:
+    def _predates_loss(self, report: GatewayToStation, log_view: LogView) -> bool:
         """Whether the peer has yet to learn of the log's last loss, which the deposit exchange knows of."""
         return (
-            report.last_loss in revision_interval.earlier_losses
-            and not revision_interval.lost
-            and self._source_knows(revision_interval.last_loss, revision_interval)
+            report.last_loss in log_view.earlier_losses
+            and not log_view.lost
+            and self._source_knows(log_view.last_loss, log_view)
         )
 
-    def _has_lost_revisions(self, report: GatewayToStation, revision_interval: RevisionInterval) -> bool:
+    def _has_lost_revisions(self, report: GatewayToStation, log_view: LogView) -> bool:
         """Whether the peer's further ones are from before the log's last loss."""
-        stale = report.last_loss in revision_interval.earlier_losses and not revision_interval.lost
+        stale = report.last_loss in log_view.earlier_losses and not log_view.lost
         ahead = report.revision > self.logged.site.revision
         return stale and ahead and not self.history.has(report.revision, report.digest)
 

@@ -20,7 +20,7 @@ from oddspan.station.setup import peer_of
 KEPT_REPORTS: Final = 32
 
 
-class RevisionInterval(NamedTuple):
+class LogView(NamedTuple):
     """The station's log, as far as the port goes by it."""
 
     log: str = ""

@@ -26,7 +26,7 @@ from oddspan.station.downloads import Placer
 from oddspan.station.intake import Intake
 from oddspan.station.median_intake import MedianIntake
 from oddspan.station.pacing import Pacer
-from oddspan.station.peers import Peers, RevisionInterval
+from oddspan.station.peers import LogView, Peers
 from oddspan.station.setup import settings_for
 from oddspan.station.slack import Slack
 from oddspan.station.succession import Succession
@@ -43,7 +43,7 @@ class PortServer:
     """Times are seconds of a steady clock."""
 
     def __init__(self, cluster: Cluster, site: Site, station: str = "") -> None:
-        self.revision_interval = RevisionInterval()
+        self.log_view = LogView()
         self.first_new = ENDLESS_ROUNDS
         """Earlier rounds may have been saved before this port server was made. Any thread may read it."""
         self.report_type = GatewayToStation if cluster.gateways else HostToStation
@@ -119,7 +119,7 @@ class PortServer:
     def lead(self, term: int | None, next_round: int) -> None:
         """Conduct under `term`, or with None only listen. The log is expected to go on with `next_round`."""
         if not self._turns:
-            self.clock.lead(term, next_round, self.revision_interval)
+            self.clock.lead(term, next_round, self.log_view)
             self.config.conducts = term is not None
             self.config.stands_in = term is not None and term < len(self._cluster.stations)
             self._tell_all()
@@ -127,7 +127,7 @@ class PortServer:
     def follow_log(self, saved: int, next_round: int, unsure: bool) -> None:
         """If `unsure`, an absent station may hold further verdicts."""
         if not self._turns:
-            self.clock.follow_log(saved, next_round, unsure, self.revision_interval)
+            self.clock.follow_log(saved, next_round, unsure, self.log_view)
 
     def _tell_all(self) -> None:
         self.peers.due.update(self.peers.running, self.peers.ready, self.peers.apart)
@@ -136,7 +136,7 @@ class PortServer:
 
     def receive(self, peer: int, report: GatewayToStation, now_s: float) -> bool:
         """Returns whether it runs on this station's clock. Raises DecodeError for an impossible report."""
-        if report.log not in ("", self.revision_interval.log):
+        if report.log not in ("", self.log_view.log):
             self.peers.due.add(peer)
             return False
         self._check_gateways(peer, report)
@@ -146,7 +146,7 @@ class PortServer:
         if report.fed:
             self.peers.note(peer, report, logged)
             self.peers.due.add(peer)
-            self.config.hear(peer, report, self.revision_interval, now_s)
+            self.config.hear(peer, report, self.log_view, now_s)
             self.intake.hear(peer, report.fed)
             if report.fed.verdicts and self.clock.term is not None:
                 self.first_new = min(self.first_new, self.clock.expected)
@@ -155,9 +155,9 @@ class PortServer:
             if not report.running:
                 # Placing awaits its revisions, and the saving of a last round that awaits a gateway.
                 self.peers.note(peer, report, logged)
-                self.config.hear(peer, report, self.revision_interval, now_s)
+                self.config.hear(peer, report, self.log_view, now_s)
             return False
-        if not (self._turns or self.clock.believes(peer, report, self.revision_interval)):
+        if not (self._turns or self.clock.believes(peer, report, self.log_view)):
             report = structs.replace(report, slot=0, running=False, told=[])  # It will get another clock.
         if not all(
             0 <= each.round < self._rounds and 0 <= each.slot <= self._round_slots for each in report.told
@@ -185,7 +185,7 @@ class PortServer:
     def _holds_back(self, host: int, report: HostToStation, logged: bool) -> bool:
         """It does if the host's readings file is not placed. The host needs the revisions to tell."""
         # Once it hears of a restore, a host that waits will go back to the log's end.
-        undone = not report.running and report.last_loss in self.revision_interval.earlier_losses
+        undone = not report.running and report.last_loss in self.log_view.earlier_losses
         unbegun = 0 if undone else -(-report.slot // self._round_slots)
         plays = self.placer.hear(host, report.download, unbegun, logged)
         self._follow_placing()
@@ -211,9 +211,9 @@ class PortServer:
             (self.peers.held.add if report.held else self.peers.held.discard)(peer)
             if peer not in self._met:
                 self._meet(peer, report)
-        informed = self.config.hear(peer, report, self.revision_interval, now_s)
+        informed = self.config.hear(peer, report, self.log_view, now_s)
         if informed:
-            self.clock.hear(peer, report, self.revision_interval, now_s)
+            self.clock.hear(peer, report, self.log_view, now_s)
         answered = now_s - self._replied_s.get(peer, -REPORT_S) < REPORT_S / 2
         if not (informed and report.running and answered):
             self._replied_s[peer] = now_s
@@ -255,10 +255,10 @@ class PortServer:
             words, decisions = self._turns.drain()
             self._pacer.offer(self._turns.grant)
             return decisions, partial(self._addressed, words, StationToHost(grant=self._turns.grant))
-        self.config.heed(self.revision_interval)
+        self.config.heed(self.log_view)
         self._pacer.mind_deadline(now_s)
-        words, decisions = self.clock.drain(self.revision_interval, now_s)
-        self._slack.follow(self.revision_interval.saved, bool(decisions), now_s)
+        words, decisions = self.clock.drain(self.log_view, now_s)
+        self._slack.follow(self.log_view.saved, bool(decisions), now_s)
         self._conductor.leave_slack(round(self._slack.needed_s * self._slack_slots_per_s))
         if decisions and self.first_new == ENDLESS_ROUNDS:
             first = self.clock.expected if self._cluster.gateways else decisions[0].round
@@ -266,12 +266,10 @@ class PortServer:
         reply = self._reply(now_s)
         if self._cluster.gateways:
             self._mind_change_of_clock()
-            reply.saved, reply.sent_ms = self.revision_interval.last, int(1000 * now_s)
+            reply.saved, reply.sent_ms = self.log_view.last, int(1000 * now_s)
             self.peers.due.update(self.intake.owed(self._conductor.wanted))
             reply.receipt = self.intake.receipt
-            reply.wall_s = (
-                self.revision_interval.wall_s - self.intake.clock_error_s if self.intake.fed else None
-            )
+            reply.wall_s = self.log_view.wall_s - self.intake.clock_error_s if self.intake.fed else None
         else:
             self._follow_placing()
             self.peers.due.update(self.placer.owed())
@@ -295,10 +293,10 @@ class PortServer:
         return StationToGateway(
             self.clock.term,
             leads=self.config.conducts and not self.config.stands_in,
-            log=self.revision_interval.log,
+            log=self.log_view.log,
             clock=self.clock.slot_to_tell(now_s),
             clock_id=self.clock.id,
-            names=self.clock.names(self.revision_interval),
+            names=self.clock.names(self.log_view),
         )
 
     def _addressed(self, words: Words, common: StationToGateway) -> Replies:
@@ -313,13 +311,13 @@ class PortServer:
         ]
 
     def _fill(self, peer: int, reply: StationToGateway) -> None:
-        self.config.fill(peer, reply, self.revision_interval)
+        self.config.fill(peer, reply, self.log_view)
         if report := self.peers.last.get(peer):
             reply.echo_ms = report.sent_ms
         if not (report and (report.running or self._may_start(peer, report))):
             reply.clock = None
         if isinstance(reply, StationToHost):
-            last, start_ms = self.revision_interval.last, self.revision_interval.start_ms
+            last, start_ms = self.log_view.last, self.log_view.start_ms
             reply.dated = (last[0].tick, last[1]) if last else (0, start_ms) if start_ms else None
             reply.hold, reply.end = peer in self.peers.apart, self.placer.end_for(peer)
 

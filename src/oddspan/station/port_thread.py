@@ -27,7 +27,7 @@ from oddspan.runtime.steady import steady_s
 from oddspan.settings.limits import MAX_ROUNDS
 from oddspan.site.model import Site
 from oddspan.station.dating import AGREEMENT_MS
-from oddspan.station.peers import RevisionInterval
+from oddspan.station.peers import LogView
 from oddspan.station.port_server import PortServer
 from oddspan.station.replica_thread import HUNG_S, ReplicaThread
 from oddspan.station.revisions import SCRIPT_LEAD_ROUNDS
@@ -109,7 +109,7 @@ class PortThread(Worker):
         identity, duty = status.identity, status.duty
         current = self._pair.busy_s < FRESH_S and not self._pair.revisions.behind
         if identity:
-            self.port_server.revision_interval = RevisionInterval(
+            self.port_server.log_view = LogView(
                 identity.log,
                 status.rounds,
                 age_s=wall_s() - identity.start_s,
@@ -123,9 +123,7 @@ class PortThread(Worker):
                 wall_s=wall_s(),
                 start_ms=1000 * identity.start_s,
             )
-        self.port_server.revision_interval = self.port_server.revision_interval._replace(
-            saving=bool(status.pair) and current
-        )
+        self.port_server.log_view = self.port_server.log_view._replace(saving=bool(status.pair) and current)
         if duty and self._pair.busy_s > LEASE_S:
             duty = duty._replace(term=LAST_RESORT)
         elif self._is_last_resort(status):
@@ -147,12 +145,12 @@ class PortThread(Worker):
         revisions = self._pair.revisions
         for _ in range(len(self._reports)):
             peer, report, *_ = arrival = self._reports.popleft()
-            if report and report.log and not self.port_server.revision_interval.log:
+            if report and report.log and not self.port_server.log_view.log:
                 self._begin_with(peer, report)
             is_known = report and report.log and (report.revision or revisions.known.has(0, report.digest))
             if report is None or is_known:
                 self._reports.append(arrival)
-        return bool(self.port_server.revision_interval.log)
+        return bool(self.port_server.log_view.log)
 
     def _begin_with(self, peer: int, report: GatewayToStation) -> None:
         """The site folder may have been revised, so it asks for revision 0 unless the digest shows that."""
@@ -162,9 +160,7 @@ class PortThread(Worker):
         if history:
             self._pair.revisions.known, self._pair.judges_without_log = history, True
             self._renew(history.sites[0])
-            self.port_server.revision_interval = RevisionInterval(
-                report.log, age_s=math.inf, outdated=True, lost=True
-            )
+            self.port_server.log_view = LogView(report.log, age_s=math.inf, outdated=True, lost=True)
         elif steady_s() > self._asked_s + LENDING_S:
             reply = StationToGateway if self._cluster.gateways else StationToHost
             self._asked_s, self._asking = steady_s(), [(peer, reply(log=report.log, wants=FROM_THE_START))]

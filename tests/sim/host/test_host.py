@@ -204,7 +204,7 @@ def test_a_restarted_cluster_plays_no_round_again_and_a_host_far_behind_jumps(tm
         async with port_server_of(cluster, site) as after, serving(cluster, site, 0):
             await until(lambda: after.answers)
             assert after.answers[0].round > before.answers[-1].round
-            after.port_server.revision_interval = after.port_server.revision_interval._replace(saved=2000)
+            after.port_server.log_view = after.port_server.log_view._replace(saved=2000)
             after.port_server.lead(3, 2000)
             await until(lambda: after.answers[-1].round >= 2000)
             assert len({answer.round for answer in after.answers}) < 900
