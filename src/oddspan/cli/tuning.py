@@ -37,6 +37,12 @@ SoundFrom = Annotated[
 SoundTo = Annotated[
     str | None, typer.Option(metavar="WHEN", help="The last round, date or time at which it is.")
 ]
+Saved = Annotated[
+    str | None,
+    typer.Option(
+        "--from", metavar="SOURCE", help="A station's URL, a store or a run: go by what it has saved."
+    ),
+]
 
 
 def calibrate(
@@ -47,28 +53,21 @@ def calibrate(
     channel: Annotated[
         list[str] | None, typer.Option(help="Only this channel; it may be repeated. Default: all.")
     ] = None,
-    source: Annotated[
-        str | None,
-        typer.Option(
-            "--from",
-            metavar="SOURCE",
-            help="A station's URL, a store or a run: take what its sensors learned.",
-        ),
-    ] = None,
+    source: Saved = None,
     token: Token = None,
 ) -> None:
     """Fit each sensor's zero and per_kelvin to sound readings, and name the gauges to look at first."""
     import numpy as np
     from rich.console import Console
 
+    from oddspan.cli.archived import SavedPeriod
     from oddspan.cli.learned import learned_lines
     from oddspan.readings.roster import Index
     from oddspan.results import Results
     from oddspan.site.load import load_site
     from oddspan.tuning import calibrate as calibration
+    from oddspan.tuning.saved import calibrate_saved
 
-    if source and (sound_from or sound_to):
-        raise UserError("the sensors have learned over their own period, so --from takes no other")
     with Console(stderr=True).status("Fitting baselines"):
         site = load_site(folder, live=bool(source), lenient=bool(source))
         if site.settings.bridge:
@@ -82,9 +81,14 @@ def calibrate(
         except LookupError as error:
             raise UserError(str(error)) from None
         notices = site.check()
-        if source:
-            sensors, lines, basis = learned_lines(Results(source, token=token), site, channels)
+        results = Results(source, token=token) if source else None
+        revisions = results.revisions() if results and not (sound_from or sound_to) else []
+        if results and any(each.learning or each.learned for each in revisions):
+            sensors, lines, basis = learned_lines(results, site, channels)
             fits = calibration.fits_of(site, sensors, lines)
+        elif results:
+            period = SavedPeriod(results, site, sound_from, sound_to)
+            fits, basis = calibrate_saved(site, period.medians(channels)), f"Fitted to {period.words}."
         else:
             rounds = _sound_rounds(site, sound_from, sound_to, site.rounds - 1) or range(site.rounds)
             fits = calibration.calibrate(site, rounds, channels)
@@ -235,6 +239,8 @@ def tune(
     delay_minutes: Annotated[
         float, typer.Option(min=0, help="The longest delay to try, beside the site's own.")
     ] = 5,
+    source: Saved = None,
+    token: Token = None,
 ) -> None:
     """Suggest thresholds, a delay and limits, and show the false alarms and the changes that are caught."""
     from rich.console import Console
@@ -247,6 +253,10 @@ def tune(
     from oddspan.tuning import tune as tuning
     from oddspan.tuning.advised import advised_files
 
+    if source:
+        if rounds:
+            raise UserError("--rounds is for a readings file; with --from, name a period by its dates")
+        return _tune_saved(folder, out, source, token, sound_from, sound_to)
     with Console(stderr=True).status("Measuring distances") as status:
         site = load_site(folder)
         if out:
@@ -289,6 +299,33 @@ def tune(
     if out:
         with written_whole(out) as scratch:
             scratch.write_bytes(advised.revisions[0].files.content("site.toml"))
+        print(f"\nWrote {out}")
+
+
+def _tune_saved(
+    folder: Path, out: Path | None, source: str, token: str | None, start: str | None, end: str | None
+) -> None:
+    from oddspan.cli.archived import SavedPeriod, advice_lines
+    from oddspan.results import Results
+    from oddspan.runtime.files import write_whole
+    from oddspan.site.load import load_site
+    from oddspan.tuning.advised import files_with
+
+    site = load_site(folder, live=True, lenient=True)
+    if out:
+        _require_fit_for(out, folder, "site.toml")
+    period = SavedPeriod(Results(source, token=token), site, start, end)
+    advice = period.advice()
+    print(f"Suggestions go by {period.words}, and by the rounds of that time.")
+    print("Limits and the delay need every reading, so they stay as they are.")
+    for index, own in enumerate(advice):
+        print(
+            _heading(site.channels[index], site.values_are[index]), *advice_lines(site, index, own), sep="\n"
+        )
+    if out:
+        write_whole(
+            out, files_with(site, advice, [()] * len(advice), site.alarms.on_rounds).content("site.toml")
+        )
         print(f"\nWrote {out}")
 
 

@@ -1,7 +1,7 @@
 """The site.toml that `tune` advises."""
 
 import zlib
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import Any, Final
 
 import numpy as np
@@ -9,7 +9,8 @@ import numpy as np
 from oddspan.detect.limits import LIMIT_NAMES, Limit, Limits
 from oddspan.site.files import SiteFiles
 from oddspan.site.model import Site
-from oddspan.tuning.tune import Advice
+from oddspan.tuning.saved import SavedAdvice
+from oddspan.tuning.tune import Advice, ThresholdTrial
 
 FITTED_TO: Final = "# by oddspan tune, for "
 """It goes on with the kind of values, a checksum of their baselines, and the value that was written.
@@ -20,6 +21,16 @@ One whose value has been edited since is the user's own.
 
 
 def advised_files(site: Site, advice: Advice) -> SiteFiles:
+    best = [tuning.suggestion if tuning else None for tuning in advice.tunings]
+    return files_with(site, best, advice.limits, advice.on_rounds)
+
+
+def files_with(
+    site: Site,
+    queries: Sequence[ThresholdTrial | SavedAdvice | None],
+    limits: Sequence[Limits],
+    on_rounds: int,
+) -> SiteFiles:
     """The site's own, with these settings. Comments, other settings and limits that still hold stay."""
     import tomlkit
     from tomlkit.items import InlineTable
@@ -42,12 +53,12 @@ def advised_files(site: Site, advice: Advice) -> SiteFiles:
         tables: Any = document[channels]
         return tables[name]
 
-    for index, (channel, are, tuning, suggested) in enumerate(
-        zip(site.channels, site.values_are, advice.tunings, advice.limits, strict=True)
+    for index, (channel, are, best, suggested) in enumerate(
+        zip(site.channels, site.values_are, queries, limits, strict=True)
     ):
         table, kind, kept = table_of(channel.name), f"{FITTED_TO}{are} values", []
         remark = kind + f" (baselines {_checksum(site, index):08x})" * (are != "raw")
-        if best := tuning and tuning.suggestion:
+        if best:
             table[own_key(table, "k")] = best.k
             table[own_key(table, "threshold")] = tomlkit.value(channel.in_units(best.threshold_steps))
         for limit in channel.limits:
@@ -62,9 +73,9 @@ def advised_files(site: Site, advice: Advice) -> SiteFiles:
         for name, steps in _beside(tuple(kept), suggested):
             table = opened(opened(document, channels), channel.name)
             table[name] = tomlkit.value(value := channel.in_units(steps)).comment(f"{remark}: {value}")
-    if advice.on_rounds != site.alarms.on_rounds:
+    if on_rounds != site.alarms.on_rounds:
         alarms = document.setdefault(own_key(document, "alarms"), {})
-        alarms[own_key(alarms, "on_rounds")] = advice.on_rounds
+        alarms[own_key(alarms, "on_rounds")] = on_rounds
     toml = zlib.compress(tomlkit.dumps(document).encode())
     return SiteFiles(site.files.folder_name, site.files.packed | {"site.toml": toml})
 

@@ -286,11 +286,6 @@ class _Tuner:
         coarse = len(gaps) > max(2, len(values) / 2)
         return max(float(np.quantile(gaps, 0.5, method="lower")), 2) if coarse else 2
 
-    @cached_property
-    def _heat_error(self) -> float:
-        slopes = np.abs(self._site.per_kelvin(np.flatnonzero(self._site.channel_of == self._index)))
-        return float(THERMOMETER_K * np.median(slopes) / self._channel.resolution) if len(slopes) else 0
-
     def _known_sound(self, table: Table) -> Table:
         return table if self._sound is None or self._sound.all() else table[self._sound]
 
@@ -298,12 +293,12 @@ class _Tuner:
         if not self.has_distances:
             return None
         distance, resolution = self._distance, self._channel.resolution
-        height, least = heights(distance, delay), max(self._grain, self._heat_error)
+        height, least = heights(distance, delay), max(self._grain, _heat_error(self._site, self._index))
         if self._sound is None:
             return _suggest(distance, height, self._ends, resolution, self._grain, least)
         sound = self._known_sound(distance)
         healthy = max((height if sound is distance else heights(sound, delay)).max(), least)
-        threshold = _round_figure(HEADROOM * healthy, 1.6 * HEADROOM * healthy, resolution)
+        threshold = threshold_above(healthy, resolution)
         order = np.argsort(-height, kind="stable")
         return _Suggestion(order[height[order] >= threshold], healthy, threshold)
 
@@ -381,6 +376,26 @@ class _Tuner:
                 grain = max(10.0 ** math.floor(math.log10(reach * resolution / 4)) / resolution, 1)
                 found[name] = sign * round(math.ceil((sign * centre + reach) / grain) * grain)
         return passable(self._site, self._index, tuple(Limit(name, found[name]) for name in LIMIT_NAMES))
+
+
+def _heat_error(site: Site, index: int) -> float:
+    slopes = np.abs(site.per_kelvin(np.flatnonzero(site.channel_of == index)))
+    return float(THERMOMETER_K * np.median(slopes) / site.channels[index].resolution) if len(slopes) else 0
+
+
+def threshold_above(healthy_steps: float, resolution: float) -> int:
+    return _round_figure(HEADROOM * healthy_steps, 1.6 * HEADROOM * healthy_steps, resolution)
+
+
+def odd_and_healthy(site: Site, index: int, distance: Table, is_sound: bool) -> tuple[list[int], float]:
+    """By the distances of a channel's medians: the columns that stand apart, and the others' height."""
+    height, least = heights(distance, 1), max(2, _heat_error(site, index))
+    if is_sound:
+        return [], max(height.max(), least)
+    found = _suggest(
+        distance, height, _quartiles_at_ends(distance, 1), site.channels[index].resolution, 2, least
+    )
+    return found.odd.tolist(), found.healthy
 
 
 def days_read(site: Site, sensors: NDArray[np.int64], read: NDArray[np.bool_]) -> float:
