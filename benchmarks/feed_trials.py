@@ -19,7 +19,8 @@ from harness.limit_trials import LimitTrial
 
 
 def trial_of(seed, folder):
-    return Trial(seed, folder, works=seed % 4 > 0, setbacks=seed % 3 > 0, declared=seed % 5 > 1)
+    kinds = {"works": seed % 4 > 0, "setbacks": seed % 3 > 0, "declared": seed % 5 > 1, "turns": seed % 7 < 4}
+    return Trial(seed, folder, **kinds)
 
 
 def failure(seed):

@@ -15,6 +15,8 @@ With `declared`, most files' loggers are declared, and never show their decimal 
 nested JSON, with fillers and other quantities among it. Some declarations come late, and some are wrong until
 a revision mends them. One logger is faster than the rounds. Its further records lie ever further beyond a
 limit, so the lowest of each round must be in the log too.
+
+With `turns`, only some of a logger's files have a head, and that may turn the columns around.
 """
 
 import json
@@ -64,7 +66,7 @@ def _site(folder, zeros, round_s, low, channels, sources, has_limit):
 
 
 class Trial:
-    def __init__(self, seed, folder, dated=True, works=False, setbacks=False, declared=False):
+    def __init__(self, seed, folder, dated=True, works=False, setbacks=False, declared=False, turns=False):
         self._setbacks, self._resent = setbacks and random.Random(f"setbacks {seed}"), defaultdict(list)
         self._dated, self._works = dated, works and random.Random(f"works {seed}")
         self._low = 0
@@ -83,6 +85,8 @@ class Trial:
                 if place == "topic"
                 else FileLogger(draw, name, sensors, home, place, self._loses_folder)
             )
+        for logger in self.loggers if turns else ():
+            logger.turns = random.Random(f"turns {seed} {logger.name}")
         self._sources, self._mends, self._fast, self._spares = {}, defaultdict(list), None, set()
         """The declarations, and by record the loggers that then get their right ones."""
         if declared:
@@ -144,10 +148,11 @@ class Trial:
             self.bench.save()
 
     def _values(self, logger, record):
-        """No two are alike. The first few show their logger's decimal mark, and all do if it may be lost."""
+        """No two are alike. The first few show their logger's decimal mark, and all do if it may not last."""
         steps = {name: 600_000 + 200 * record + self._draw.randrange(200) for name in logger.sensors}
-        shows = (record < SHOWING or self._loses_folder) and not hasattr(logger, "is_declared")
-        is_high = shows or logger is self._fast
+        may_forget = self._loses_folder or getattr(logger, "turns", None)
+        shows = (record < SHOWING or may_forget) and not hasattr(logger, "is_declared")
+        is_high = bool(shows) or logger is self._fast
         return {name: (each + 600_000 * is_high) / PER_UNIT for name, each in steps.items()}
 
     def _record(self, logger, record, lag_s):

@@ -40,6 +40,8 @@ class FileLogger:
         self._path = self._folder / f"{name}.csv"
         self.source = self._path if place == "file" else self._folder
         self._files = self._hole = 0
+        self.turns, self._is_turned = None, False
+        """With these dice, a new file may have a head or none, and a head may turn its columns around."""
         self._unwritten, self._is_new, self.is_seen = b"", True, False
         if self._rotation == "link":
             self._path.symlink_to("old/day-0.csv")
@@ -109,7 +111,10 @@ class FileLogger:
             self._files, self._is_new = self._files + 1, True
             self._path = self._folder / f"{self.name}-{self._files:03}.csv"
         heads = self._is_new and (self._heads or not self._files)
-        text = "".join(each + self._end for each in [*self._head() * heads, *lines])
+        if self._is_new and self.turns and self._form != "toa5":
+            heads |= self.turns.random() < 0.5
+            self._is_turned ^= heads and self.turns.random() < 0.7
+        text = "".join(self._turned(each) + self._end for each in [*self._head() * heads, *lines])
         later = {"utf-8-sig": "utf-8", "utf-16": "utf-16-le"}.get(self._encoding, "utf-8")
         self._unwritten += text.encode(self._encoding if heads else later)
         self._is_new = False
@@ -122,6 +127,10 @@ class FileLogger:
                 file.seek(max(file.seek(0, os.SEEK_END), self._hole))
                 file.write(written)
             _touch(self._path, bench)
+
+    def _turned(self, line):
+        first, *others = line.split(self._separator)
+        return self._separator.join([first, *others[:: -1 if self._is_turned else 1]])
 
     def rotate(self, bench):
         path, number = self._path, self._files + 1

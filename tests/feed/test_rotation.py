@@ -658,3 +658,31 @@ def test_a_headless_file_takes_no_head_from_another_table_behind_a_link(begin, p
     append(path.parent / "days" / "Table2_20270301.csv", logger.lines([1]))
     assert_all_judged(bench, logger, [0])
     assert "Lines that are kept" in bench.warning
+
+
+@pytest.mark.parametrize("copy", ["pier.csv.{}", "pier-{}.csv"])
+@pytest.mark.parametrize("sees_the_gap", [False, True])
+def test_a_headless_file_has_the_head_of_a_copy_that_was_never_seen_under_its_name(
+    begin, path, copy, sees_the_gap
+):
+    bench, logger = begin(at=2)
+    append(path, logger.header + logger.lines([0]))
+    bench.run()
+    moving(copy)(path, 1)
+    if sees_the_gap:
+        bench.run()
+    append(path, f"time,{','.join(logger.names[::-1])}\n{logger.lines([1])}")
+    moving(copy)(path, 2)
+    append(path, logger.lines([2]))
+    assert [*map(readings, bench.run(20))] == [logger.values(1)[::-1], logger.values(2)[::-1]]
+
+
+def test_a_further_logger_that_appears_during_a_rotation_lends_no_head(begin, path):
+    bench, logger = begin(path.parent, at=1)
+    append(path, logger.header + logger.lines([0]))
+    bench.run()
+    moving("pier.csv.{}")(path, 1)
+    append(path.with_name("pier-2.csv"), f"time,{','.join(logger.names[::-1])}\n")
+    append(path, logger.lines([1]))
+    os.utime(path, (path.stat().st_mtime + 1,) * 2)
+    assert_all_judged(bench, logger, range(2))

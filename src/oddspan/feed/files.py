@@ -250,15 +250,19 @@ class FileSources:
         names, source = {unrotated(path), unnumbered(path)} - {name}, os.fsencode(watch.source)
         origins = [x for each in names for x in self._kin[layer, each] if os.path.basename(x[1]) == each]
         origins = [x for x in origins if os.path.dirname(x[1]) == home] or origins
+        series, kin = series_of(os.path.realpath(path)), list[Cursor]()
         if len(origins) == 1:
             theirs = self._cursors[origins[0]]
-            if is_headless or (origins[0] in self._rotating and unrotated(path) in names):
+            # A number may be another logger's, unless a numbered file has had this one's content.
+            numbered = (x for x in self._kin[layer, series] if unrotated(x[1]) != unnumbered(x[1]))
+            streams = (self._cursors[x].stream for x in numbered)
+            has_left = origins[0] in self._rotating or theirs.is_gone
+            if is_headless or (has_left and (unrotated(path) in names or theirs.stream in streams)):
                 return theirs
             # Its head must not become that of the file which is still being written.
             return own if own and own.stream != theirs.stream else None
         if own:
             return own
-        series, kin = series_of(os.path.realpath(path)), list[Cursor]()
         if series in self._listing.linked():
             kin += (self._cursors[x] for x in self._kin[layer, series])
         if is_headless or unrotated(path) == name:

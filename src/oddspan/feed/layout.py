@@ -106,7 +106,7 @@ class ColumnLayout:
         self.notices: list[str] = []
         self.spare_names: list[str] = []
         self.fed: set[str] = set()
-        self.mark = zlib.crc32(repr((header.cells, header.logger)).encode())
+        self.mark = zlib.crc32(repr((sorted(header.cells), header.logger)).encode())
         usual = ReadingsSettings() if declared.name else site.of_temperatures if self._layer else site
         has_no_thousands = declared.separator == "," and (header.logger or declared.header or self._layer)
         own = ReadingsSettings() if has_no_thousands else usual
