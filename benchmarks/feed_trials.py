@@ -1,6 +1,6 @@
 """Plays seeded trials of a feed with unlike loggers, and feeds it damaged files and messages.
 
-python -m benchmarks.feed_trials [--first 0] [--seeds 2000] [--jobs 4] [--limits]
+python -m benchmarks.feed_trials [--first 0] [--seeds 2000] [--jobs 4] [--damage-every 1] [--limits]
 
 See harness/feed_trials.py for what each trial checks, and harness/feed_damage.py for the damage.
 `--limits` plays those of harness/limit_trials.py instead, with fast and hourly loggers amid overloads.
@@ -10,6 +10,7 @@ import argparse
 import logging
 import sys
 from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
@@ -23,13 +24,14 @@ def trial_of(seed, folder):
     return Trial(seed, folder, **kinds)
 
 
-def failure(seed):
+def failure(seed, damage_every=1):
     logging.disable()
     with TemporaryDirectory() as first, TemporaryDirectory() as second:
         trial = trial_of(seed, Path(first))
         try:
             trial.play()
-            damage(seed, Path(second))
+            if seed % damage_every == 0:
+                damage(seed, Path(second))
         except Exception as error:
             return f"seed {seed}: {error!r}\n  " + "\n  ".join(map(repr, trial.loggers))
     return None
@@ -50,12 +52,15 @@ if __name__ == "__main__":
     parser.add_argument("--first", type=int, default=0)
     parser.add_argument("--seeds", type=int, default=2000)
     parser.add_argument("--jobs", type=int, default=4)
+    parser.add_argument("--damage-every", type=int, default=1, help="damage takes over a third of the time")
     parser.add_argument("--limits", action="store_true")
     options, failed = parser.parse_args(), 0
     with ProcessPoolExecutor(options.jobs) as pool:
         seeds = range(options.first, options.first + options.seeds)
-        for text in filter(None, pool.map(failure_of_limits if options.limits else failure, seeds)):
-            failed += 1
-            print(text, flush=True)
+        play = failure_of_limits if options.limits else partial(failure, damage_every=options.damage_every)
+        for count, text in enumerate(pool.map(play, seeds), 1):
+            failed += bool(text)
+            if text or count % 250 == 0:
+                print(text or f"{count:,} seeds played", flush=True)
     print(f"{failed} of {options.seeds:,} seeds failed")
     sys.exit(bool(failed))

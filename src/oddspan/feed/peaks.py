@@ -69,6 +69,11 @@ class LimitWatch:
         sql = "UPDATE peaks SET came_s = coalesce(came_s, ?) WHERE place = ?"
         self._db.execute(sql, (this.touched_s, this.place))
 
+    def show(self, place: int, steps: NDArray[np.float64]) -> None:
+        """A rival's verdict has these values, so no peak need repeat them."""
+        shown = pack_sides(np.fmax(self._kept(place)[0], _SIGNS * steps))
+        self._db.execute("UPDATE peaks SET shown = ? WHERE place = ?", (shown, place))
+
     def judge(self, head: int, now_s: float, most: int, send: Callable[[int, Decision], bytes]) -> bool:
         """`send` returns the verdict's digest. Returns whether it has dealt with any round's peaks."""
         sql = "SELECT place, came_s FROM peaks INDEXED BY unshown WHERE came_s IS NOT NULL AND place < ?"

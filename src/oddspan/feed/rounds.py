@@ -190,6 +190,8 @@ class Rounds:
                 self._mind_cold(each)
                 if (each.judged & whose).any():
                     digest = self._send_late(due.place, self._with_rivals(decision, each.own & whose))
+                    steps = each.gauging.steps(each.records)
+                    self._limits.show(due.place, np.where(each.own & whose, steps, np.nan))
                 whose &= ~each.own
             self._unlisted.keep(this.place, whose)
             due.judged(db, digest)

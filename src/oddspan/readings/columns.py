@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Sequence
+from functools import lru_cache
 from itertools import permutations, takewhile
 from pathlib import Path
 from typing import Final
@@ -46,6 +47,7 @@ def temperature_unit(cell: str) -> str | None:
     return found["unit"].upper() if found else None
 
 
+@lru_cache(1 << 14)
 def role(cell: str) -> str:
     name = heading(cell)
     return next((role for role, spellings in _ROLES.items() if spellings.fullmatch(name)), name)

@@ -3,6 +3,7 @@
 import re
 import unicodedata
 from collections.abc import Callable, Iterable, Sequence
+from functools import lru_cache
 from pathlib import Path
 from typing import Final, TypeVar
 
@@ -39,6 +40,7 @@ def _bare(label: str) -> str:
     return re.sub(r"[\s_^()\[\]-]", "", text.casefold())
 
 
+@lru_cache(1 << 10)
 def unit_of(label: str) -> str | None:
     """None for a label that may be another spelling, or no unit at all, as in `H1 (north)`."""
     text = _bare(label)

@@ -828,12 +828,18 @@ def test_a_next_download_whose_label_may_be_another_unit_is_refused(tmp_path, wa
 
 
 @pytest.mark.parametrize(
-    ("was", "labels"),
-    [("mm", ["MM"] * 3), ("kgf", ["KGF"] * 3), ("degC", ["deg"] * 3)],
+    ("stated", "was", "label"),
+    [
+        ("mm", "mm", "MM"),
+        ("kgf", "kgf", "KGF"),
+        ("degC", "degC", "deg"),
+        ("", "mm", "MM"),
+        ("", "degC", "deg"),
+    ],
 )
-def test_a_next_download_with_another_spelling_is_played(tmp_path, was, labels):
-    rig = after(tmp_path, lambda folder: (in_units(folder, range(9), was, [was] * 3), range(9)))
-    assert rig.place(in_units(tmp_path, range(9, 20), was, labels)) is None
+def test_a_next_download_with_another_spelling_is_played(tmp_path, stated, was, label):
+    rig = after(tmp_path, lambda folder: (in_units(folder, range(9), stated, [was] * 3), range(9)))
+    assert rig.place(in_units(tmp_path, range(9, 20), stated, [label] * 3)) is None
 
 
 def test_a_row_of_counts_that_differs_in_each_download_is_not_taken_for_a_unit(tmp_path):
