@@ -6,9 +6,8 @@ python -m benchmarks.replica_explore [--jobs 3]
 import argparse
 import time
 from concurrent.futures import ProcessPoolExecutor
-from dataclasses import asdict
 
-from harness.log.explorer import Bounds, Explorer
+from harness.log.explorer import PAIR, Bounds, Explorer
 
 CASES = [
     (Bounds(wipes=1, held=1), True),
@@ -24,6 +23,18 @@ CASES = [
     (Bounds(stations=2, records=2, restarts=1, wipes=1, rollbacks=1), True),
     (Bounds(stations=2, wipes=1, rollbacks=1, held=1), True),
     (Bounds(campaigns=1, wipes=1), False),
+    (Bounds(led=True, campaigns=1, changes=2, rollbacks=1), True),
+    (Bounds(led=True, campaigns=1, changes=2, wipes=1), True),
+    (Bounds(led=True, campaigns=1, changes=2, rollbacks=1, first=PAIR), True),
+    (Bounds(led=True, campaigns=1, changes=2, wipes=1, first=PAIR), True),
+    (Bounds(led=True, campaigns=0, changes=2, rollbacks=1, held=1), True),
+    (Bounds(led=True, campaigns=2, changes=2), True),
+    (Bounds(led=True, campaigns=1, changes=2, stations=4), True),
+    (Bounds(led=True, campaigns=0, changes=1, rollbacks=1, stations=4), True),
+    (Bounds(led=True, campaigns=1, changes=2, waivers=1, first=PAIR), True),
+    (Bounds(led=True, campaigns=0, changes=1, waivers=1, wipes=1), True),
+    (Bounds(led=True, campaigns=0, changes=1, waivers=1, rollbacks=1), True),
+    (Bounds(led=True, campaigns=1, changes=1, waivers=1, rollbacks=1, first=PAIR), True),
 ]
 
 
@@ -34,7 +45,7 @@ def explore(case):
     states = explorer.run()
     assert explorer.longest_log == bounds.records
     named = ", ".join(
-        f"{name} {value}" for name, value in asdict(bounds).items() if value and name != "lost_at_once"
+        f"{name} {value}" for name, value in vars(bounds).items() if value and name != "lost_at_once"
     )
     note = "" if reduce else " (unreduced)"
     print(

@@ -1,6 +1,6 @@
 """Throws seeded faults at the stations, and counts the seeds on which each planted bug shows.
 
-python -m benchmarks.replica_faults [--first 0] [--seeds 1000] [--planted]
+python -m benchmarks.replica_faults [--first 0] [--seeds 1000] [--planted] [--changes]
 """
 
 import argparse
@@ -9,13 +9,14 @@ from collections import Counter
 from unittest.mock import patch
 
 from harness.log import planted
+from harness.log.changes import simulate_changes
 from harness.log.faults import simulate
 from harness.log.stations import BrokenPromise
 from oddspan.log import node
 from oddspan.log.replica import Replica
 
 
-def sound(seeds):
+def sound(seeds, simulate):
     faults, rounds, notes, worst_s = Counter(), 0, 0, 0.0
     for seed in seeds:
         try:
@@ -33,7 +34,7 @@ def sound(seeds):
     print(", ".join(f"{kind} {count:,}" for kind, count in faults.most_common()))
 
 
-def buggy(seeds):
+def buggy(seeds, simulate):
     for name, bug in vars(planted).items():
         if getattr(bug, "__module__", None) == planted.__name__:
             replica, replica_node = (bug, node.ReplicaNode) if issubclass(bug, Replica) else (Replica, bug)
@@ -52,6 +53,8 @@ if __name__ == "__main__":
     parser.add_argument("--first", type=int, default=0)
     parser.add_argument("--seeds", type=int, default=1000)
     parser.add_argument("--planted", action="store_true")
+    parser.add_argument("--changes", action="store_true", help="of membership, with a copy")
     options = parser.parse_args()
     logging.disable()
-    (buggy if options.planted else sound)(range(options.first, options.first + options.seeds))
+    seeds = range(options.first, options.first + options.seeds)
+    (buggy if options.planted else sound)(seeds, simulate_changes if options.changes else simulate)

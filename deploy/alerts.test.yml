@@ -144,6 +144,18 @@ tests:
         exp_samples:
           - {labels: '{alertname="OddspanAlertmanagerFailing"}', value: 1}
 
+  - name: a disk that will be full within weeks pages
+    interval: 1m
+    input_series:
+      - {series: 'oddspan_last_saved_round{instance="a"}', values: 0+2x30}
+      - {series: 'oddspan_alarms{instance="a", state="new"}', values: 0x30}
+      - {series: 'oddspan_disk_low{instance="a"}', values: 1x30}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="OddspanDiskLow", instance="a"}', value: 1}
+
   - name: no station answers
     interval: 1m
     input_series:

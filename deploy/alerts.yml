@@ -28,6 +28,14 @@ groups:
         annotations:
           summary: No station can say which alarms are active
 
+      # The stations' logs grow alike, so their disks would all fill together.
+      - alert: OddspanDiskLow
+        expr: oddspan_disk_low == 1
+        for: 15m
+        labels: {severity: page}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} will be full within weeks; see its /api/status"
+
       # A stall of the other parts has an alert of its own.
       - alert: OddspanLogDamaged
         expr: oddspan_stalled{part="log"} == 1

@@ -1,13 +1,15 @@
 """Every order of events for the real `Replica`, up to small bounds.
 
-At any moment any station may campaign, propose, learn the next saved record, or restart with its own disk, an
-empty one, or a copy made at any earlier moment. Any station's present report may reach any other, or never.
-A few reports may also be held back, to arrive any number of times at any later moment. No timer is modelled,
-as no rule depends on one. Resigning is left out too: it only takes moves away until the next campaign, which
-is allowed here from any role.
+At any moment any station may campaign, propose a round or a change of membership, learn the next saved
+record, or restart with its own disk, an empty one, or a copy made at any earlier moment. An operator may say
+that a station is gone, unless another runs on an old copy. Any station's present report may reach any other,
+or never. A few reports may also be held back, to arrive any number of times at any later moment. No timer is
+modelled, as no rule depends on one. Resigning is left out too: it only takes moves away until the next
+campaign, which is allowed here from any role.
 
-In every state, all stations have saved beginnings of one log, and each record of it is on two disks, less one
-for a station that has lost data and not caught up.
+In every state, all stations have saved beginnings of one log, and each record of it is on the disks of two
+of its present voters, less one for a station that has lost data and not caught up. A station that an operator
+has replaced by the one that was left out counts as such, until it has caught up with a later membership.
 
 One reduction keeps the count down. An echo is read only by a station that is recovering or campaigning, and
 only to compare it with its present stamp, so echoes that can never again match are blanked.
@@ -16,11 +18,15 @@ only to compare it with its present stamp, so echoes that can never again match 
 from collections import deque
 from dataclasses import dataclass
 from functools import cache
-from itertools import permutations
+from itertools import permutations, product
 from typing import NamedTuple
 
-from oddspan.log.record import LogHead
-from oddspan.log.replica import Replica, Role, State
+from oddspan.log.membership import Membership, last_membership
+from oddspan.log.record import LogHead, Note
+from oddspan.log.replica import FIRST_TERM, Replica, Role, State
+
+NAMES = "abcd"
+PAIR = Membership(("a", "b", "c"), left_out="c")
 
 
 @dataclass(frozen=True)
@@ -35,6 +41,13 @@ class Bounds:
     held: int = 0
     """Reports that are delayed past a change of their sender."""
     lost_at_once: int = 1
+    changes: int = 0
+    """Of membership."""
+    waivers: int = 0
+    first: Membership | None = None
+    """A membership that all have saved at the beginning."""
+    led: bool = False
+    """The first station leads at the beginning, which saves a campaign."""
 
 
 class Violation(AssertionError):
@@ -48,6 +61,29 @@ class _Local(NamedTuple):
     start: int
     echoes: tuple
     answers: tuple
+    waiver: object = None
+
+
+class _Left(NamedTuple):
+    campaigns: int
+    restarts: int
+    wipes: int
+    rollbacks: int
+    waivers: int
+
+
+class _World(NamedTuple):
+    stations: tuple
+    log: int
+    lost: tuple
+    held: tuple
+    copy: tuple | None
+    left: _Left
+    replaced: tuple | None = None
+    """A station that an operator has replaced, and the `notes` of that waiver."""
+
+    def spending(self, what):
+        return self._replace(left=self.left._replace(**{what: getattr(self.left, what) - 1}))
 
 
 class _Table(list):
@@ -69,6 +105,10 @@ class Explorer:
         self._locals, self._reports, self._logs, self._disks = _Table(), _Table(), _Table(), _Table()
         self.transitions = 0
         self.longest_log = 0
+        self.memberships = set()
+        """The seats and the station left out of each that was saved."""
+        self._names = NAMES[: bounds.stations]
+        self._founders = tuple(self._names[:3])
         for name in (
             "_act",
             "_report",
@@ -78,18 +118,23 @@ class Explorer:
             "_holds",
             "_disk",
             "_proposals",
+            "_changes",
+            "_voters",
+            "_waiver",
         ):
             setattr(self, name, cache(getattr(self, name)))
 
     def run(self):
         """The number of states. Raises Violation with a shortest path to a bad one."""
         b = self.bounds
+        begun = (b.first.note(LogHead()),) if b.first else ()
+        state = State(FIRST_TERM * b.led).after(begun)
+        roles = [Role.LEADER if b.led and index == 0 else Role.FOLLOWER for index in range(b.stations)]
         stations = tuple(
-            self._locals.number(_Local(index, State(), Role.FOLLOWER, 0, (), ()))
-            for index in range(b.stations)
+            self._locals.number(_Local(index, state, role, index, (), ())) for index, role in enumerate(roles)
         )
-        left = (b.campaigns, b.restarts, b.wipes, b.rollbacks)
-        first = (stations, self._logs.number(()), (), (), None, left)
+        left = _Left(b.campaigns, b.restarts, b.wipes, b.rollbacks, b.waivers)
+        first = _World(stations, self._logs.number(begun), (), (), None, left)
         parents, queue = {first: None}, deque([first])
         while queue:
             world = queue.popleft()
@@ -103,16 +148,12 @@ class Explorer:
         return len(parents)
 
     def _moves(self, world):
-        stations, log, lost, held, copy, left = world
-        campaigns, restarts, wipes, rollbacks = left
+        stations, log, lost, held, copy, left, _ = world
         for sender, receiver in permutations(range(len(stations)), 2):
             letter = (sender, receiver, self._report(stations[sender], receiver))
             yield ("deliver", sender, receiver), self._after(world, receiver, ("receive", sender, letter[2]))
             if len(held) < self.bounds.held and letter not in held:
-                yield (
-                    ("hold", sender, receiver),
-                    (stations, log, lost, tuple(sorted((*held, letter))), copy, left),
-                )
+                yield ("hold", sender, receiver), world._replace(held=tuple(sorted((*held, letter))))
         for sender, receiver, report in held:
             yield (
                 ("deliver late", sender, receiver),
@@ -124,47 +165,74 @@ class Explorer:
                 yield ("learn", index), self._after(world, index, ("learn", log))
             for bodies in self._proposals(local):
                 yield ("propose", index, bodies), self._after(world, index, ("propose", bodies))
-            if campaigns and known.role is not Role.RECOVERING:
-                spent = (*world[:5], (campaigns - 1, restarts, wipes, rollbacks))
-                yield ("campaign", index), self._after(spent, index, ("campaign",))
-            if restarts:
-                spent = (*world[:5], (campaigns, restarts - 1, wipes, rollbacks))
-                yield ("restart", index), self._after(spent, index, ("restart", self._disk(local)))
-            if rollbacks and copy is None:
-                yield ("copy disk", index), (stations, log, lost, held, (index, self._disk(local)), left)
-            also_lost = tuple(sorted({*lost, index}))
-            if len(also_lost) > self.bounds.lost_at_once:
-                continue
-            if wipes:
-                spent = (stations, log, also_lost, held, copy, (campaigns, restarts, wipes - 1, rollbacks))
-                yield (
-                    ("wipe", index),
-                    self._after(spent, index, ("restart", self._disks.number(State(lost=True)))),
-                )
-            if copy and copy[0] == index:
-                spent = (stations, log, also_lost, held, None, (campaigns, restarts, wipes, rollbacks - 1))
-                yield ("roll back", index), self._after(spent, index, ("restart", copy[1]))
+            for members in self._changes(local):
+                yield ("change", index, members), self._after(world, index, ("change", members))
+            if left.campaigns and known.role is not Role.RECOVERING:
+                yield ("campaign", index), self._after(world.spending("campaigns"), index, ("campaign",))
+            if left.restarts:
+                restart = ("restart", self._disk(local))
+                yield ("restart", index), self._after(world.spending("restarts"), index, restart)
+            if known.waiver:
+                yield ("end waiver", index), self._after(world, index, ("end waiver",))
+                for other in range(len(stations)):
+                    yield ("pass waiver", index, other), self._after(world, other, ("waive", known.waiver))
+            if left.waivers:
+                yield from self._waive(world.spending("waivers"), index)
+            if left.rollbacks and copy is None:
+                yield ("copy disk", index), world._replace(copy=(index, self._disk(local)))
+            if left.wipes or (copy and copy[0] == index):
+                yield from self._lose(world._replace(lost=tuple(sorted({*lost, index}))), index)
+
+    def _lose(self, world, index):
+        if len(self._lost(world)) > self.bounds.lost_at_once:
+            return
+        if world.left.wipes:
+            empty = self._disks.number(State(lost=True))
+            yield ("wipe", index), self._after(world.spending("wipes"), index, ("restart", empty))
+        if world.copy and world.copy[0] == index:
+            spent = world.spending("rollbacks")._replace(copy=None)
+            yield ("roll back", index), self._after(spent, index, ("restart", world.copy[1]))
+
+    def _waive(self, world, gone):
+        """The operator is right about the other disks, but the station that is gone may still run."""
+        others = [index for index in range(3) if index != gone]
+        known = [self._locals[world.stations[index]] for index in others]
+        if any(each.index in world.lost and not each.state.lost for each in known):
+            return
+        for giver, taker in permutations(others):
+            waiver = self._waiver(world.stations[giver], gone, self._report(world.stations[taker], giver))
+            after = world._replace(replaced=(gone, waiver.notes)) if waiver.recalled else world
+            yield ("waive", giver, gone), self._after(after, giver, ("waive", waiver))
+
+    def _waiver(self, local, gone, report):
+        return self._thaw(local).waiver_of(NAMES[gone], self._reports[report])
+
+    def _lost(self, world):
+        return {*world.lost, world.replaced[0]} if world.replaced else world.lost
 
     def _after(self, world, index, action):
-        stations, log, lost, held, copy, left = world
+        stations, log, lost, held, copy, left, replaced = world
         local, records = self._act(stations[index], action)
         if local == stations[index]:
             return world
         stations = (*stations[:index], local, *stations[index + 1 :])
         if records:
             log = self._extend(log, records)
-        if index in lost and self._locals[local].role is not Role.RECOVERING:
-            lost = tuple(other for other in lost if other != index)
+        if (known := self._locals[local]).role is not Role.RECOVERING:
+            if index in lost:
+                lost = tuple(other for other in lost if other != index)
+            if replaced and replaced[0] == index and known.state.members:
+                replaced = replaced if known.state.members.notes <= replaced[1] else None
         if self._reduce:
             waits = tuple(map(self._waits_for, stations))
             stations = tuple([self._blank_echo(each, waits) for each in stations])
-        return stations, log, lost, held, copy, left
+        return _World(stations, log, lost, held, copy, left, replaced)
 
     def _act(self, local, action):
         replica = self._thaw(local)
         match action:
             case ("receive", sender, report):
-                replica.receive(sender, self._reports[report])
+                replica.receive(NAMES[sender], self._reports[report])
             case ("learn", log):
                 replica.learn((self._logs[log][replica.state.saved.size],))
             case ("campaign",):
@@ -175,28 +243,60 @@ class Explorer:
                 for body in bodies:
                     records += (replica.state.saved.after(records).next_round(body),)
                 replica.propose(records)
+            case ("change", members):
+                replica.change_members(members)
+            case ("waive", waiver):
+                replica.waive(waiver)
+            case ("end waiver",):
+                replica.end_waiver()
             case ("restart", disk):
-                replica = self._class(replica.index, replica.stations, self._disks[disk], replica.start + 1)
+                start = replica.start + len(NAMES)
+                replica = self._class(replica.name, self._founders, self._disks[disk], start)
         tables = (tuple(sorted(table.items())) for table in (replica.echoes, replica.answers))
-        frozen = _Local(replica.index, replica.state, replica.role, replica.start, *tables)
+        frozen = _Local(
+            NAMES.index(replica.name), replica.state, replica.role, replica.start, *tables, replica.waiver
+        )
         records = tuple(replica.drain())
         return self._locals.number(frozen), records and (self._logs.number(records),)
 
     def _thaw(self, local):
         known = self._locals[local]
-        replica = self._class(known.index, self.bounds.stations, known.state, known.start)
+        replica = self._class(NAMES[known.index], self._founders, known.state, known.start)
         replica.role, replica.echoes, replica.answers = known.role, dict(known.echoes), dict(known.answers)
+        replica.waiver = known.waiver
         return replica
 
     def _proposals(self, local):
         """A record that nobody else would propose; and, where two fit, one that every leader might."""
         replica = self._thaw(local)
-        room = self.bounds.records - replica.state.saved.size if replica.can_propose else 0
+        room = self.bounds.records - replica.state.saved.rounds if replica.can_propose else 0
         own = f"{replica.state.term}.{replica.start}".encode()
         return [[], [(own,)], [(own,), (b"same",), (b"same", own)]][min(room, 2)]
 
+    def _changes(self, local):
+        """Every membership in which it and another go on voting, and which moves nobody to another seat."""
+        replica, b = self._thaw(local), self.bounds
+        if not replica.can_propose or replica.state.saved.notes >= b.changes + bool(b.first):
+            return []
+        now = replica.members
+        strangers = [name for name in self._names if name not in now.seats]
+        choices = [{name, *strangers, ""} if strangers else {name} for name in (*now.seats, "")[:3]]
+        found = (
+            Membership(seats, left_out)
+            for seats in sorted(product(*choices))
+            if len(set(seats)) == 3
+            for left_out in sorted({"", *seats})
+        )
+        return [
+            each
+            for each in found
+            if replica.name in each.voters
+            and len(each.voters & replica.voters) > 1
+            and (each.stations, each.voters) != (now.stations, now.voters)
+        ]
+
     def _report(self, local, receiver):
-        return self._reports.number(self._thaw(local).report(receiver))
+        return self._reports.number(self._thaw(local).report(NAMES[receiver]))
 
     def _disk(self, local):
         return self._disks.number(self._locals[local].state)
@@ -210,18 +310,27 @@ class Explorer:
     def _blank_echo(self, local, waits):
         known = self._locals[local]
         echoes = tuple(
-            (peer, stamp if waits[peer] == stamp else stamp._replace(term=-1))
+            (peer, stamp if waits[NAMES.index(peer)] == stamp else stamp._replace(term=-1))
             for peer, stamp in known.echoes
-            if waits[peer] in (stamp, (stamp.start, None))
+            if waits[NAMES.index(peer)] in (stamp, (stamp.start, None))
         )
         return self._locals.number(known._replace(echoes=echoes))
 
     def _extend(self, log, records):
         """The log with whatever part of these records is new. A fork is left for `_fault` to find."""
         old = self._logs[log]
-        new = tuple(record for record in self._logs[records[0]] if record.round >= len(old))
-        self.longest_log = max(self.longest_log, len(old + new))
-        return self._logs.number(old + new)
+        for record in self._logs[records[0]]:
+            if LogHead().after(old).precedes(record):
+                old += (record,)
+                if isinstance(record, Note):
+                    members = last_membership(old)
+                    self.memberships.add((members.seats, members.left_out))
+        self.longest_log = max(self.longest_log, LogHead().after(old).rounds)
+        return self._logs.number(old)
+
+    def _voters(self, log):
+        members = last_membership(self._logs[log]) or Membership(self._founders)
+        return [NAMES.index(name) for name in members.voters]
 
     def _holds(self, local, log):
         """How many of the log's records this station has on disk, or None if it has saved something else."""
@@ -232,13 +341,16 @@ class Explorer:
         return state.saved.size + sum(record in records for record in proposed)
 
     def _fault(self, world):
-        stations, log, lost = world[:3]
+        stations, log, lost = world.stations, world.log, self._lost(world)
         holds = [self._holds(local, log) for local in stations]
         if None in holds:
             return f"station {holds.index(None)} has saved another log"
-        holders = sum(held == len(self._logs[log]) for index, held in enumerate(holds) if index not in lost)
-        if holders < max(2 - len(lost), 1) and len(lost) < len(stations):
-            return f"a saved record is on {holders} sound disks"
+        # An operator may replace a station beside one that has lost data, and then only that has the log.
+        unsound = lost if len(lost) <= self.bounds.lost_at_once else world.lost
+        sound = [index for index in self._voters(log) if index not in unsound]
+        holders = sum(holds[index] == len(self._logs[log]) for index in sound)
+        if sound and holders < max(2 - len(lost), 1):
+            return f"a saved record is on {holders} sound disks of voters"
         return None
 
     def _path(self, parents, world):

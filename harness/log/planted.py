@@ -18,7 +18,7 @@ class VotesBeforeCatchingUp(Replica):
 class CatchesUpFromOneStation(Replica):
     @property
     def unanswered(self):
-        return [] if self.answers else list(self.peers)
+        return [] if self.answers else super().unanswered
 
 
 class TakesOldAnswers(Replica):
@@ -32,8 +32,9 @@ class ForgetsProposalsWhenCatchingUp(Replica):
 
 
 class IgnoresItsVotersProposal(Replica):
-    def _take_promise(self, report):
-        super()._take_promise(structs.replace(report, state=structs.replace(report.state, proposal=None)))
+    def _take_promise(self, peer, report):
+        state = structs.replace(report.state, proposal=None)
+        super()._take_promise(peer, structs.replace(report, state=state))
 
 
 class FollowerSavesAtOnce(Replica):
@@ -50,6 +51,55 @@ class DropsAHalfSavedProposal(Replica):
         super()._save(records)
         if records:
             self._change(proposal=None)
+
+
+class CountsAStationThatIsLeftOut(Replica):
+    def _voters_of(self, members):
+        return frozenset(members.stations)
+
+
+class AnyVoterSavesAMembership(Replica):
+    """As in Raft, where the station that is dropped may be one of the two."""
+
+    @property
+    def voters(self):
+        return self._voters_of(self.members)
+
+
+class LeadsOnThroughAMembership(Replica):
+    def _follow(self, records):
+        self._save(records)
+
+
+class AsksOnlyTheSavedVoters(Replica):
+    @property
+    def witnesses(self):
+        return self.members.voters
+
+
+class AsksOnlyTheProposedVoters(Replica):
+    """Takes a station for left out as soon as that is proposed."""
+
+    @property
+    def witnesses(self):
+        return self._members_after(self._newest_proposal(*self.answers.values())).voters
+
+
+class AWaiverOutlastsItsMembership(Replica):
+    @property
+    def gone(self):
+        return self.waiver and self.waiver.gone
+
+
+class AWaiverCoversAnEmptyDisk(Replica):
+    @property
+    def beyond_bound(self):
+        return [] if self.gone else super().beyond_bound
+
+
+class TheGoneStationStillVotes(Replica):
+    def _voters_of(self, members):
+        return super()._voters_of(members) | members.voters
 
 
 class SkipsASync(ReplicaNode):

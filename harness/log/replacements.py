@@ -36,14 +36,13 @@ def lose(stations, tmp_path, *names):
 
 
 def replace(stations, tmp_path, name, accept_loss=False):
-    index = stations.names.index(name)
     nodes = {other: stations.machines[other].replica_node for other in stations.running()}
-    beats = {other: node._beat(index) for other, node in nodes.items()}
+    beats = {other: node._beat(name) for other, node in nodes.items()}
 
     def ask(other, request):
-        return nodes[other]._take(index, request, 0)
+        return nodes[other]._take(name, request, 0)
 
-    return prepare_replacement(tmp_path / name, stations.names, beats, accept_loss, ask)
+    return prepare_replacement(tmp_path / name, name, beats, accept_loss, ask)
 
 
 def goes_on(stations, rounds):

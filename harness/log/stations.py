@@ -17,10 +17,12 @@ from harness.log.disk import FakeDisk, Image, PowerCut
 from oddspan.log.database import StoreError
 from oddspan.log.decision import Decision
 from oddspan.log.late import is_late, verdict_digest, verdict_of
+from oddspan.log.membership import Membership, last_membership
 from oddspan.log.messages import Message
 from oddspan.log.node import TICK_S, ReplicaNode
 from oddspan.log.numbering import NOBODY_DECIDED
 from oddspan.log.record import Identity
+from oddspan.log.seating import LEAVE_OUT_S
 from oddspan.station.dating import ClockCalendar
 
 START_TIME = datetime(2027, 3, 2, 8, 30, tzinfo=UTC)
@@ -52,6 +54,8 @@ class Machine:
     clock_offset_s: float = 0.0
     clock_rate: float = 1.0
     checked: dict | None = None
+    file: tuple | None = None
+    """The stations and the copies in its cluster file, if that was edited."""
 
 
 def dating_node(*given, **named):
@@ -68,6 +72,7 @@ class Stations:
         replica_node=dating_node,
         disks=None,
         tick_s=TICK_S,
+        leave_out_s=LEAVE_OUT_S,
     ):
         self.random = random.Random(seed)
         self.names = tuple(names)
@@ -84,9 +89,13 @@ class Stations:
         """The machines of a station that has two at once. The disk of the one that is paused still counts."""
         self.rounds = []
         self.notes = []
+        self.members = Membership(self.names)
+        """The last that any station has served."""
         self.sent_bytes = 0
+        self._leave_out_s = leave_out_s
         self._site = site
         self._replica_node = replica_node
+        self._retired = {}
         self._decided = set()
         self._holders = {}
         self._in_flight = []
@@ -145,7 +154,8 @@ class Stations:
         self.now_s += self.tick_s
         while self._in_flight and self._in_flight[0][0] <= self.now_s:
             _, _, sender, receiver, data = heapq.heappop(self._in_flight)
-            if (replica_node := self.machines[receiver].replica_node) and (sender, receiver) not in self.cuts:
+            machine = self.machines.get(receiver)
+            if (replica_node := machine and machine.replica_node) and (sender, receiver) not in self.cuts:
                 replica_node.receive(sender, _DECODER.decode(data))
         for name in self.running():
             if self.machines[name].busy_until_s <= self.now_s:
@@ -181,9 +191,32 @@ class Stations:
         if machine.replica_node is None:
             machine.paused, machine.busy_until_s, machine.checked = False, 0.0, {"round": 0, "note": 0}
             machine.clock_offset_s = self.random.uniform(0, 1e6)
+            stations, copies = machine.file or (self.identity.stations, ())
             machine.replica_node = self._replica_node(
-                machine.disk.store(), name, self.names, site=self._site, new_start=self._new_start
+                machine.disk.store(),
+                name,
+                stations,
+                site=self._site,
+                copies=copies,
+                leave_out_s=self._leave_out_s,
+                new_start=self._new_start,
             )
+
+    def edit_files(self, stations, copies="", at=None):
+        """Those of some machines, or of all. A new name gets a machine with an empty disk, which is off."""
+        for name in *stations, *copies:
+            self.machines.setdefault(name, Machine(FakeDisk(), file=(tuple(stations), tuple(copies))))
+        self.names = tuple(self.machines)
+        for machine in map(self.machines.get, at or self.names):
+            machine.file = tuple(stations), tuple(copies)
+            if machine.replica_node:
+                machine.replica_node.set_stations(*machine.file)
+
+    def retire(self, name):
+        """Its machine and its disk are gone for good."""
+        self.kill(name)
+        self._retired[name] = self.machines.pop(name)
+        self.names = tuple(self.machines)
 
     def kill(self, *names):
         """A loss of power: unsynced writes go too."""
@@ -246,7 +279,8 @@ class Stations:
 
     def _check_copies(self):
         """This finds a bug that only a further fault would turn into a lost round."""
-        sound = [machine.disk for name, machine in self.machines.items() if name not in self.lost]
+        voters = self.members.voters - self.lost
+        sound = [machine.disk for name, machine in (self._retired | self.machines).items() if name in voters]
         in_use = [id(machine) for machine in self.machines.values()]
         sound += [machine.disk for machine in self.twins if id(machine) not in in_use]
         for record in self.rounds[-1:] + self.notes[-1:]:
@@ -271,11 +305,12 @@ class Stations:
                 pass  # Refusing to serve damage breaks no promise. It is tried again at the next step.
 
     def _check_new(self, name, chain, record):
-        if sum(machine.disk.has_synced(record) for machine in self.machines.values()) < 2:
+        if sum(machine.disk.has_synced(record) for machine in (self._retired | self.machines).values()) < 2:
             raise BrokenPromise(f"{name} serves {chain} {record.number}, which two stations have not synced")
         if chain == "note":
             if any(note.id == record.id for note in self.notes):
                 raise BrokenPromise(f"note {record.id} was saved twice")
+            self.members = last_membership([record]) or self.members
             if is_late(record):
                 self._check_once(verdict_of(record), record)
             return

@@ -24,6 +24,7 @@ from oddspan.protocol.names import RoundName
 from oddspan.site.load import load_site
 from oddspan.station import clock, port_thread
 from oddspan.station.dating import ClockCalendar
+from oddspan.station.median_saver import MedianSaver
 from oddspan.station.revisions import Revisions
 
 SILENCE_S = 3.5
@@ -147,6 +148,7 @@ class Wired:
             if node and name not in self.port_servers:
                 node.decide = partial(self._decide, name)
                 pair = SimpleNamespace(replica_node=node, subscribers=[], busy_s=0, wake=lambda: None)
+                pair.medians = MedianSaver(node, pair.wake)
                 pair.revisions = Revisions(node, self.site, self.cluster)
                 self.port_servers[name] = port_thread.PortThread(self.cluster, self.site, pair)
 

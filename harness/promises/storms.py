@@ -24,6 +24,7 @@ from harness.promises.drive import ODDSPAN, RECOVERY_S, Driver, between, wait
 from harness.promises.wires import Wires
 from harness.releases import later_release
 from oddspan.launch.ports import Ports
+from oddspan.log.seating import LEAVE_OUT_S
 
 STORM_S = 25.0
 MEAN_GAP_S = 2.5
@@ -100,6 +101,7 @@ class WiredDriver(Driver):
     def _write_cluster(self, stations):
         lines = ['site = "../site"', 'data = "."', f"gateways = {len(self.hosts)}"]
         lines += [f'webhook = "http://{self.webhook}/"']
+        lines += [f"leave_out_seconds = {self.options.leave_out}"] * (self.options.leave_out is not None)
         for each in stations:
             lines += ["[[stations]]", f'name = "{each["name"]}"', f'address = "{each["address"]}"']
             lines += [f'http = "{each["url"].removeprefix("http://")}"']
@@ -272,6 +274,42 @@ def without_one(d):
         d.signal(signal.SIGCONT, away)
 
 
+def _outlive(d, dead, loser):
+    def draw():
+        needs, fault = _draw(d, loser)
+        return draw() if dead in needs else (needs, fault)
+
+    _overlap(d, draw)
+    d.resume([dead])
+    d.start(dead)
+
+
+def one_dead(d):
+    """A station is dead through a storm, in which the others restart, and one gets an old or empty folder."""
+    dead, loser, other = d.dice.sample(d.stations, len(d.stations))
+    d.back_up(loser)
+    _take_snapshots(d, [loser, *d.hosts])
+    with d.fault(f"{d.names([dead])} is dead", d.everything):
+        d.kill(dead)
+        wait("nobody was left out", lambda: d.get(other, "status")["left_out"], RECOVERY_S + LEAVE_OUT_S)
+        _take_snapshots(d, [loser])
+        _outlive(d, dead, loser)
+
+
+def power_cut(d):
+    """One station does not survive a power cut. An operator lets the others go on, and a storm follows."""
+    dead, loser, other = d.dice.sample(d.stations, len(d.stations))
+    d.back_up(loser)
+    _take_snapshots(d, [loser, *d.hosts])
+    with d.fault(f"a power cut ends {d.names([dead])}", d.everything):
+        d.kill(*d.everything)
+        d.start(loser, other, *d.hosts)
+        wait("they did not meet", lambda: d.get(other, "status")["awaiting"] == [d.names([dead])])
+        order = [*ODDSPAN, "go-on-without", d.urls[other], d.names([dead]), "--yes"]
+        subprocess.run(order, check=True, stdout=d.log)
+        _outlive(d, dead, loser)
+
+
 def _take_snapshots(d, targets):
     for target in targets:
         if d.dice.random() < 0.5 or not (d.folder / f"old-{target}").exists():
@@ -398,8 +436,19 @@ def restore(d):
 
 SCENARIOS = {
     each.__name__: each
-    for each in (storm, without_one, by_turns, two_clocks, wrong_clocks, missed_revision, rolling)
+    for each in (
+        storm,
+        without_one,
+        one_dead,
+        power_cut,
+        by_turns,
+        two_clocks,
+        wrong_clocks,
+        missed_revision,
+        rolling,
+    )
 }
+_NEED_THREE = frozenset(("missed_revision", "without_one", "one_dead", "power_cut", "rolling"))
 
 
 def _drive(d, options):
@@ -441,6 +490,7 @@ def parse(arguments=None):
     parser.add_argument("--round-seconds", type=int, default=1)
     parser.add_argument("--clients", type=int, default=5)
     parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--leave-out", type=float, metavar="SECONDS", help="as in the cluster file")
     parser.add_argument("--no-spare", action="store_true")
     parser.add_argument("--faketime", metavar="LIBRARY", help="libfaketimeMT.so.1, which makes clocks wrong")
     opening = parser.add_mutually_exclusive_group()
@@ -449,8 +499,8 @@ def parse(arguments=None):
     options = parser.parse_args(arguments)
     if wrong_clocks.__name__ in options.scenarios and not options.faketime:
         parser.error("wrong_clocks needs --faketime")
-    if options.no_spare and {"missed_revision", "without_one", "rolling"} & set(options.scenarios):
-        parser.error("missed_revision, without_one and rolling need three stations")
+    if options.no_spare and (wrong := _NEED_THREE.intersection(options.scenarios)):
+        parser.error(f"{min(wrong)} needs three stations")
     return options
 
 

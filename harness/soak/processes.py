@@ -13,6 +13,7 @@ from oddspan.protocol.kept import Content, KeptRevisions
 from oddspan.sim.host import host, paced
 from oddspan.station import port_thread
 from oddspan.station.lockstep_alarms import LockstepAlarms
+from oddspan.station.median_saver import MedianSaver
 from oddspan.station.revisions import Revisions
 
 
@@ -83,7 +84,8 @@ class SimulatedHost(paced.PacedHost):
         ):
             super().__init__(cluster, site, index, Path())
         self._endpoint = network.attach(host_name(index), self._handlers())
-        for peer in (*self._stations, *(host_name(each) for each in self._border.neighbours if each > index)):
+        self._endpoint.stations = stations = cluster.station_names
+        for peer in (*stations, *(host_name(each) for each in self._border.neighbours if each > index)):
             self._endpoint.dial(peer)
         self._loop = self._play()
         self._due_s = 0.0
@@ -161,6 +163,7 @@ class SimulatedPortServer(port_thread.PortThread):
             replica_node=self._front, revisions=self.revisions, subscribers=[], wake=lambda: None, busy_s=0
         )
         pair.alone_s = 0  # No port server here judges without its replica.
+        pair.medians = MedianSaver(replica_node, pair.wake)
         super().__init__(cluster, site, pair)
         self._endpoint = network.attach(replica_node.status.name, {"host": self.handler})
         self._due_s = 0.0

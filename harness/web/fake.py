@@ -26,7 +26,7 @@ from oddspan.alarms.notes import Action
 from oddspan.alarms.stretches import without
 from oddspan.api.backend import Conflict, WebOptions
 from oddspan.api.holdings import Holding
-from oddspan.api.models import Status
+from oddspan.api.models import DiskSpace, Status
 from oddspan.api.revocations import Revocations
 from oddspan.detect import exact
 from oddspan.detect.exact import StepOutlier
@@ -219,6 +219,7 @@ class FakeBackend:
     """One station. With `frozen` set to a Tip, it is cut off from the others at that point."""
 
     def __init__(self, log, name="a"):
+        self.disk = DiskSpace(10**10, 900, False)
         self.log, self.name = log, name
         self.serving = self.fit = True
         self.frozen = self.warning = self.wanted = None
@@ -262,6 +263,7 @@ class FakeBackend:
             reason=None if self.serving and log.saving else "waiting to hear from b",
             warning=self.warning,
             stalls=self.stalls,
+            disk=self.disk,
         )
 
     def start_time(self):

@@ -14,7 +14,17 @@ import msgspec
 
 from oddspan.api.fetched import FetchedHistory, Snapshot
 from oddspan.api.mesh import BatteryForecasts, MeshLinks, MeshRoutes, Missing
-from oddspan.api.models import MOST_RESET, PLAYED_OUT, Alarm, AlarmList, Preview, Revision, SiteInfo, Works
+from oddspan.api.models import (
+    MOST_RESET,
+    PLAYED_OUT,
+    Alarm,
+    AlarmList,
+    Preview,
+    Revision,
+    SiteInfo,
+    Status,
+    Works,
+)
 from oddspan.api.users import NewUser, Role, User
 from oddspan.client import StationSource
 from oddspan.errors import UserError
@@ -26,6 +36,7 @@ T = TypeVar("T")
 PATIENCE_S: Final = 20.0
 """Long enough for a change of leader."""
 _POLL_S: Final = 0.5
+_GO_ON_S: Final = 120.0
 _STILL_ROUNDS: Final = 4
 """A snapshot is awaited no longer once the time of so many rounds has passed without one."""
 _LISTED: Final = 1000
@@ -166,6 +177,21 @@ class Remote(StationSource):
         if not (saved := self.saved()):
             raise UserError("no round has been saved yet")
         return saved - 1
+
+    def any_status(self) -> Status:
+        """Also of a station that has not caught up."""
+        with self._reading() as client:
+            return self._page(client, "status", Status)
+
+    def go_on_without(self, name: str) -> Status:
+        """Vouches that no disk of the two other stations is an old copy, and returns once they save."""
+        status, until_s = self._post("stations/go-on-without", Status, name=name), time.monotonic() + _GO_ON_S
+        while not (status.saving and status.left_out == name):
+            if time.monotonic() > until_s:
+                raise UserError(f"the stations took the order, but do not save yet: {status.reason}")
+            time.sleep(_POLL_S)
+            status = self.any_status()
+        return status
 
     def users(self) -> list[User]:
         with self._reading() as client:

@@ -74,8 +74,8 @@ def test_a_verdict_that_a_station_on_a_backup_took_refuses_no_lost_round(tmp_pat
         stations.run(2)
         assert stations.status("a").pending == 1  # Its alarms count meanwhile.
         stations.kill(name)
-        beats = {x: stations.machines[x].replica_node._beat("abc".index(name)) for x in stations.running()}
-        assert prepare_replacement(tmp_path / name, "abc", beats, True)
+        beats = {x: stations.machines[x].replica_node._beat(name) for x in stations.running()}
+        assert prepare_replacement(tmp_path / name, name, beats, True)
     stations.heal()
     stations.run(10)
     for tick in range(first, first + 6):

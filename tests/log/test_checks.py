@@ -3,7 +3,8 @@
 import pytest
 
 from harness.log import planted
-from harness.log.explorer import Bounds, Explorer, Violation
+from harness.log.changes import simulate_changes
+from harness.log.explorer import PAIR, Bounds, Explorer, Violation
 from harness.log.faults import simulate
 from harness.log.stations import BrokenPromise
 from oddspan.log import node
@@ -28,6 +29,22 @@ def test_no_order_of_events_loses_or_changes_a_saved_round(bounds):
 
 
 @pytest.mark.parametrize(
+    "bounds",
+    [
+        Bounds(led=True, campaigns=0, changes=2, rollbacks=1),
+        Bounds(led=True, campaigns=1, changes=1, rollbacks=1, first=PAIR),
+        Bounds(led=True, campaigns=1, changes=1, waivers=1, first=PAIR),
+        Bounds(led=True, campaigns=0, changes=2, stations=4),
+    ],
+    ids=["left out and taken in", "an old disk of the pair", "a waiver", "a fourth station"],
+)
+def test_no_order_of_events_loses_a_round_as_the_membership_changes(bounds):
+    explorer = Explorer(bounds)
+    assert explorer.run() > 1000
+    assert explorer.longest_log == bounds.records and explorer.memberships
+
+
+@pytest.mark.parametrize(
     ("bug", "bounds"),
     [
         (planted.VotesBeforeCatchingUp, Bounds(rollbacks=1)),
@@ -37,6 +54,17 @@ def test_no_order_of_events_loses_or_changes_a_saved_round(bounds):
         (planted.IgnoresItsVotersProposal, Bounds()),
         (planted.FollowerSavesAtOnce, Bounds(campaigns=1, wipes=1, held=1)),
         (planted.DropsAHalfSavedProposal, Bounds(records=2)),
+        (planted.CountsAStationThatIsLeftOut, Bounds(led=True, campaigns=0, first=PAIR)),
+        (planted.AnyVoterSavesAMembership, Bounds(led=True, campaigns=0, changes=1)),
+        (planted.LeadsOnThroughAMembership, Bounds(led=True, campaigns=1, changes=1, rollbacks=1)),
+        (planted.AsksOnlyTheSavedVoters, Bounds(led=True, campaigns=1, changes=1, rollbacks=1, first=PAIR)),
+        (planted.AsksOnlyTheProposedVoters, Bounds(led=True, campaigns=1, changes=1, rollbacks=1)),
+        (
+            planted.AWaiverOutlastsItsMembership,
+            Bounds(led=True, campaigns=0, changes=2, waivers=1, first=PAIR),
+        ),
+        (planted.AWaiverCoversAnEmptyDisk, Bounds(led=True, campaigns=0, waivers=1, wipes=1)),
+        (planted.TheGoneStationStillVotes, Bounds(led=True, campaigns=1, waivers=1, first=PAIR)),
     ],
 )
 def test_the_explorer_finds_a_planted_bug(bug, bounds):
@@ -53,6 +81,13 @@ def test_the_fault_bound_is_tight():
 def test_random_faults_break_no_promise_and_the_stations_recover(seed):
     stations, faults, _ = simulate(seed)
     assert len(stations.rounds) > 60
+    assert faults.total() > 10
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_changes_of_membership_amid_random_faults_break_no_promise(seed):
+    stations, faults, _ = simulate_changes(seed)
+    assert len(stations.rounds) > 90
     assert faults.total() > 10
 
 

@@ -513,7 +513,7 @@ def test_a_station_that_was_initialised_again_is_not_believed():
     ("identity", "cause"),
     [
         (Identity("log", 0, "other", ("a", "b", "c")), "another site"),
-        (Identity("log", 0, "site", ("a", "b")), "another cluster"),
+        (Identity("log", 0, "site", ("x", "y")), "another cluster"),
     ],
 )
 def test_the_store_of_another_site_or_cluster_is_refused(identity, cause):

@@ -226,10 +226,10 @@ def test_a_station_that_was_only_paused_is_not_heard_beside_its_replacement(clus
 
     stations.kill("a", "c")
     stations.run(2)
-    stations.machines["b"].replica_node.receive("a", twin._beat(1))
+    stations.machines["b"].replica_node.receive("a", twin._beat("b"))
     stations.step()
     assert "a runs on a disk that was replaced" in stations.status("b").reason
-    twin.receive("b", stations.machines["b"].replica_node._beat(0))
+    twin.receive("b", stations.machines["b"].replica_node._beat("a"))
     with pytest.raises(UserError, match="replace-station"):
         twin.step(1e7)
     twin.close()
@@ -260,8 +260,8 @@ def test_a_replacement_starts_whatever_its_site_folder_has_become(cluster, tmp_p
     lose(stations, tmp_path, "b", "c")
     stations.start("b")
     stations.run(5)
-    beats = {name: stations.machines[name].replica_node._beat(2) for name in "ab"}
-    assert prepare_replacement(tmp_path / "c", "abc", beats, True)
+    beats = {name: stations.machines[name].replica_node._beat("c") for name in "ab"}
+    assert prepare_replacement(tmp_path / "c", "c", beats, True)
     node = ReplicaNode(Store(tmp_path / "c"), "c", "abc", site="revised")
     node.step(0)
     assert node.status.identity == stations.identity

@@ -10,7 +10,7 @@ _starts = count(1)
 
 
 def restarted(replica, state=None):
-    return Replica(replica.index, replica.stations, state or replica.state, next(_starts))
+    return Replica(replica.name, replica.founders, state or replica.state, next(_starts))
 
 
 def wiped(replica):
@@ -18,7 +18,7 @@ def wiped(replica):
 
 
 def tell(sender, receiver):
-    receiver.receive(sender.index, sender.report(receiver.index))
+    receiver.receive(sender.name, sender.report(receiver.name))
 
 
 def ask(asker, *others):
@@ -47,7 +47,7 @@ def proposed(replica):
 
 
 def caught_up(stations):
-    replicas = [Replica(index, stations, State(), next(_starts)) for index in range(stations)]
+    replicas = [Replica(name, tuple("abc"[:stations]), State(), next(_starts)) for name in "abc"[:stations]]
     for replica in replicas:
         ask(replica, *(other for other in replicas if other is not replica))
     return replicas
@@ -83,15 +83,15 @@ def test_a_promise_made_to_an_earlier_start_elects_nobody(abc):
     a, b, c = abc
     before = a.state
     a.campaign()
-    late_request = a.report(b.index)
+    late_request = a.report(b.name)
     a = restarted(a, before)
     ask(a, b, c)
-    b.receive(a.index, late_request)
+    b.receive(a.name, late_request)
     tell(a, b)
-    late_promise = b.report(a.index)
+    late_promise = b.report(a.name)
     a.campaign()
     assert late_promise.state.term == a.state.term
-    a.receive(b.index, late_promise)
+    a.receive(b.name, late_promise)
     assert a.role is Role.CANDIDATE
 
 
@@ -190,16 +190,16 @@ def test_a_started_station_neither_votes_nor_accepts_nor_campaigns(abc):
     propose(a, b"x")
     ask(a, b)
     b.campaign()
-    assert (b.role, proposed(b), b.unanswered, a.drain()) == (Role.RECOVERING, [], [c.index], [])
+    assert (b.role, proposed(b), b.unanswered, a.drain()) == (Role.RECOVERING, [], [c.name], [])
 
 
 def test_an_answer_from_before_the_start_does_not_count(abc):
     a, b, c = abc
-    old_answer = c.report(a.index)
+    old_answer = c.report(a.name)
     a = restarted(a)
     ask(a, b)
-    a.receive(c.index, old_answer)
-    assert a.unanswered == [c.index]
+    a.receive(c.name, old_answer)
+    assert a.unanswered == [c.name]
 
 
 def test_catching_up_restores_a_forgotten_promise_and_acceptance(abc):
@@ -235,7 +235,7 @@ def test_two_stations_that_know_they_lost_data_do_not_catch_up(abc):
     elect(b, a)
     b, c = wiped(b), wiped(c)
     ask(b, a, c)
-    assert (b.role, b.beyond_bound) == (Role.RECOVERING, [1, 2])
+    assert (b.role, b.beyond_bound) == (Role.RECOVERING, ["b", "c"])
 
 
 def test_a_new_log_reaches_two_empty_stations(abc):

@@ -133,7 +133,7 @@ def test_the_stored_format_does_not_change_unnoticed():
     tip = LogHead.origin(IDENTITY)
     entry = tip.next_round(b"body")
     state = State(3, tip.after([entry, tip.after([entry]).next_note("id", b"note")]))
-    assert digest_of(msgspec.msgpack.encode((IDENTITY, state))).hex()[:16] == "330c6602e1611e04"
+    assert digest_of(msgspec.msgpack.encode((IDENTITY, state))).hex()[:16] == "693f238b32b097ee"
 
 
 @pytest.mark.parametrize(

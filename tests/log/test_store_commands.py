@@ -36,11 +36,8 @@ def running(tmp_path):
 
 
 def replace(stations, folder, name, accept_loss=False):
-    beats = {
-        other: stations.machines[other].replica_node._beat(stations.names.index(name))
-        for other in stations.running()
-    }
-    return prepare_replacement(folder / name, "abc", beats, accept_loss)
+    beats = {other: stations.machines[other].replica_node._beat(name) for other in stations.running()}
+    return prepare_replacement(folder / name, name, beats, accept_loss)
 
 
 def test_verify_prints_the_last_digest_or_exits_with_1(tmp_path, capsys):
@@ -135,7 +132,7 @@ def test_a_survivor_that_has_restarted_since_is_named_and_no_loss_need_be_accept
     shutil.rmtree(tmp_path / "a")
     stations.start("b")
     stations.run(1, rounds)
-    assert unproved({name: stations.machines[name].replica_node._beat(0) for name in "bc"}) == ["b"]
+    assert unproved({name: stations.machines[name].replica_node._beat("a") for name in "bc"}) == ["b"]
     assert replace(stations, tmp_path, "a") == []
     assert StoreReader(tmp_path / "a").head()[1].lost, "a second loss must still stop the cluster"
     stations.start("a")
@@ -194,7 +191,7 @@ def test_a_damaged_store_is_not_replaced_before_its_station_has_kept_what_is_sou
     fill(tmp_path, 10)
     spoil_header(tmp_path)
     with pytest.raises(UserError, match="Start its station once, which keeps"):
-        prepare_replacement(tmp_path, "abc", {}, accept_loss=True)
+        prepare_replacement(tmp_path, "a", {}, accept_loss=True)
 
 
 @pytest.mark.parametrize(("lost", "told"), [("", False), ("b", False), ("bc", True)])
@@ -217,7 +214,7 @@ def test_survivors_must_hold_one_log_of_this_cluster(tmp_path, identities, cause
     report = ReplicaReport(State(), Role.FOLLOWER, 1, None)
     beats = {name: Heartbeat(identity, report) for name, identity in zip("bc", identities, strict=True)}
     with pytest.raises(UserError, match=cause):
-        prepare_replacement(tmp_path, "abc", beats, True)
+        prepare_replacement(tmp_path, "a", beats, True)
 
 
 @pytest.mark.parametrize(
@@ -276,4 +273,4 @@ def test_replace_station_hears_every_survivor_over_the_clusters_own_links(
 def test_no_station_is_replaced_while_another_cannot_read_its_store(tmp_path):
     unread = Heartbeat(None, ReplicaReport(State(lost=True), Role.RECOVERING, 0, None), stalled=True)
     with pytest.raises(UserError, match="b cannot use its store"):
-        prepare_replacement(tmp_path, "abc", {"b": unread}, accept_loss=True)
+        prepare_replacement(tmp_path, "a", {"b": unread}, accept_loss=True)

@@ -18,7 +18,7 @@ from harness.web.dashboard import (
     served,
 )
 from harness.web.fake import decide
-from harness.web.helpers import self_signed
+from harness.web.helpers import eventually, http, self_signed
 from oddspan.log.record import LogHead
 
 TOKEN = "a+long/enough=token"
@@ -108,6 +108,19 @@ def test_the_page_moves_between_stations_at_separate_addresses(tmp_path, visit, 
         expect_round(page, 3)
         send_note(page, "Acknowledge S3", "From afar")
         expect(alarms(page, "standing")).to_contain_text("From afar")
+
+
+def test_a_page_that_is_opened_while_no_station_has_caught_up_shows_what_is_saved_as_stale(cluster, visit):
+    eventually(lambda: http.get(f"{cluster.urls[0]}/api/alarms").json().get("alarms"))
+    for backend in cluster.backends:
+        dashboard.amend_status(
+            backend, serving=False, saving=False, stale=True, pair=[], reason="c is silent"
+        )
+    page = visit(cluster.urls[0])
+    expect_round(page, 2)
+    expect(alarms(page, "new")).to_contain_text("S3")
+    expect(page.locator("#banners")).to_contain_text("No station has caught up.")
+    expect(page).to_have_title(re.compile("stale"))
 
 
 def test_with_every_station_down_the_page_says_so_and_then_recovers(cluster, visit):

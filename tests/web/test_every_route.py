@@ -25,6 +25,8 @@ from oddspan.web import access, clients, pages, service
 TOKEN = "the-cluster-own-token"
 OF_THIS_STATION = {"/api/status", "/metrics"}
 SAVES_NOTHING = "/api/revisions/preview"
+GO_ON = "/api/stations/go-on-without"
+"""It is for stations that cannot save, so it has a test of its own."""
 
 
 class Walk:
@@ -59,7 +61,7 @@ class Walk:
         }
         self.posts["/api/users"] = {"name": "Guest", "role": "viewer"}
         self.posts["/api/users/revoke"] = {"name": "Guest"}
-        assert set(self.posts) == {path for path, methods in self.paths.items() if "post" in methods}
+        assert {*self.posts, GO_ON} == {path for path, methods in self.paths.items() if "post" in methods}
 
     @property
     def gets(self):
@@ -134,6 +136,33 @@ def test_no_token_and_a_revoked_one_get_nothing_and_each_role_only_its_part(walk
         for (path, is_post), status in walk.statuses(tokens[role], 1).items():
             is_beyond = "users" in path or (is_post and (role == "viewer" or "revisions" in path))
             assert (status == 403) == is_beyond and status != 401, (role, path)
+
+
+def test_only_the_cluster_s_own_token_lets_stations_go_on_without_one(walk):
+    orders = []
+
+    async def go_on_without(name):
+        orders.append(name)
+
+    walk.cluster.backends[0].go_on_without = go_on_without
+    tokens = [None, *(walk.user(role, role) for role in ("viewer", "operator", "administrator")), TOKEN]
+    assert [walk.ask(GO_ON, {"name": "c"}, each).status_code for each in tokens] == [401, 403, 403, 403, 200]
+    assert orders == ["c"]
+
+
+def test_a_station_that_has_not_caught_up_marks_all_that_it_gives_as_stale_and_saves_nothing(walk):
+    backend = walk.cluster.backends[1]
+    behind = {"serving": False, "saving": False, "pair": [], "stale": True}
+    backend.status = lambda: replace(type(backend).status(backend), **behind)
+    own = {"/api/me", "/api/pending", "/api/pending/alarms", "/api/revisions/0/site.toml", *OF_THIS_STATION}
+    answers = {path: walk.ask(path, at=1) for path in set(walk.gets) - own}
+    given = {path for path, answer in answers.items() if answer.status_code != 503}
+    assert {path for path in given if answers[path].headers.get("oddspan-stale") != "true"} == set()
+    assert {"/api/rounds", "/api/rounds/17", "/api/alarms", "/api/events", "/api/works"} <= given
+    assert walk.ask("/api/rounds?after=17", at=1).status_code == 503
+    before = walk.saved()
+    assert {walk.ask(path, body, at=1).status_code for path, body in walk.posts.items()} == {503}
+    assert walk.saved() == before
 
 
 def test_a_token_that_is_revoked_while_its_body_is_held_back_saves_nothing(walk):

@@ -22,6 +22,7 @@ from harness.web.fake import START, decide, decide_exactly, served
 from harness.web.helpers import http, small_site
 from harness.web.pagers import ALERTMANAGER, Manager
 from oddspan import Remote
+from oddspan.api.models import DiskSpace
 from oddspan.launch.ports import Ports
 from oddspan.paging import alertmanager, indexer
 
@@ -116,6 +117,15 @@ def test_a_station_that_cannot_save_says_so_and_pages_for_its_pending_rounds(man
         until(lambda: not manager.firing("OddspanNotSaving"))
         (saved,) = manager.firing()
         assert saved["labels"] == unsaved["labels"] and "unsaved" not in saved["annotations"]
+
+
+def test_a_station_whose_disk_is_filling_pages(manager, tmp_path, monkeypatch):
+    monkeypatch.setattr(alertmanager, "REFRESH_S", 0.2)
+    with served(small_site(tmp_path), tmp_path, 2, alertmanagers=[manager.url]) as cluster:
+        cluster.backends[1].disk = DiskSpace(200 * 10**6, 20, True)
+        (alert,) = until(lambda: manager.firing("OddspanDiskFilling"))
+        assert "oddspan_disk_low 1" in http.get(f"{cluster.urls[1]}/metrics").text
+    assert alert["labels"]["station"] == "b" and "full in about 20 days" in alert["annotations"]["summary"]
 
 
 def test_a_dead_feed_pages_until_it_is_back(manager, processes, tmp_path):

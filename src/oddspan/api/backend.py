@@ -134,6 +134,9 @@ class Backend(Protocol):
         It may need another station's answer. The caller cancels this when it has waited enough.
         """
 
+    async def go_on_without(self, gone: str) -> None:
+        """An operator vouches for the two other stations' disks. Raises UserError if that cannot help."""
+
     def last_loss(self) -> int | None:
         """A mark of the last time that the log went on without its end, or 0 if it never has.
 
@@ -183,7 +186,7 @@ class WebOptions:
     host: str = "127.0.0.1"
     port: int = 8400
     stations: dict[str, str] = field(default_factory=dict)
-    """Every station's name and URL, this one's included."""
+    """Every station's and copy's name and URL, this one's included. It follows the cluster file."""
     token: str | None = None
     """The cluster's own, which is an administrator's. All its stations share it."""
     local: bool = False

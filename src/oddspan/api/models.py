@@ -34,6 +34,21 @@ class Problem:
 
 
 @dataclass(frozen=True)
+class DiskSpace:
+    """The disk of a station's folder. At its present growth it is full in `days`."""
+
+    free_bytes: int
+    days: int
+    is_low: bool
+
+    @property
+    def warning(self) -> str:
+        return (
+            f"its disk has {self.free_bytes / 1e6:,.0f} MB free, and will be full in about {self.days} days"
+        )
+
+
+@dataclass(frozen=True)
 class Status:
     """One station's view of the cluster.
 
@@ -51,6 +66,8 @@ class Status:
     `indexing`: it answers for rounds already, and `serving` only waits for its alarms to be worked out.
     `records_lag_s` is how far the rounds' times are behind `now` because the loggers' clocks are slow.
     `undeclared` has the last 20 settings that a feed has worked out for sources without a declaration.
+    `stale`: it is not `serving`, but answers with what it has saved, and marks that as stale.
+    `stations` are the log's members. One of three may be `left_out`, and then has no vote.
     """
 
     name: str
@@ -75,6 +92,10 @@ class Status:
     indexing: bool = False
     records_lag_s: float = 0
     undeclared: tuple[str, ...] = ()
+    stale: bool = False
+    stations: tuple[str, ...] = ()
+    left_out: str | None = None
+    disk: DiskSpace | None = None
 
 
 @dataclass(frozen=True)

@@ -21,6 +21,7 @@ from oddspan.cli import (
     snapshots,
     sources,
     spool,
+    stations,
     store,
     tuning,
     users,
@@ -52,6 +53,7 @@ COMMANDS: Final[dict[str, list[Callable[..., None]]]] = {
     "Several machines": [cluster.keys, cluster.init, cluster.station, host.host, feed.feed],
     "Look after a feed": [spool.held, spool.recover_revisions],
     "Look after a store": [store.verify, store.backup, store.replace_station],
+    "When stations are gone": [stations.go_on_without, stations.promote],
 }
 
 app = typer.Typer(add_completion=False, no_args_is_help=True, pretty_exceptions_enable=False)

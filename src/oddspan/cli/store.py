@@ -74,7 +74,7 @@ def replace_station(
         closing(Survivors(config, config.station(name).name, round_slots, wait, runner)) as others,
     ):
         survivors = others.hear()
-        accepted = prepare_replacement(folder, config.station_names, survivors, accept_loss, others.ask)
+        accepted = prepare_replacement(folder, name, survivors, accept_loss, others.ask)
     for survivor, beat in sorted(survivors.items()):
         print(f"{survivor} has saved {beat.report.state.saved.rounds:,} rounds.")
     if accepted:

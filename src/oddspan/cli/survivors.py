@@ -11,6 +11,7 @@ from collections.abc import Callable
 from oddspan.api.holdings import Borrowing
 from oddspan.errors import UserError
 from oddspan.log.messages import Chunk, ClockSample, Fetch, Heartbeat, Message, RepairReply, RepairRequest
+from oddspan.log.tools import is_enough
 from oddspan.net.config import Cluster
 from oddspan.net.transport import Endpoint, Handler
 
@@ -40,7 +41,8 @@ class Survivors:
         def still_hear() -> list[str]:
             return [peer for peer, beat in self._beats.items() if beat.hears and not beat.stalled]
 
-        if self._waited(lambda: len(self._beats) == len(self._others) and not still_hear()):
+        has_all = self._waited(lambda: len(self._beats) == len(self._others) and not still_hear())
+        if has_all or (is_enough(self._name, self._beats) and not still_hear()):
             return dict(self._beats)
         if still_hear():
             raise UserError(f"{self._name} is still running, as {still_hear()[0]} hears it: stop it first")

@@ -36,7 +36,7 @@ from oddspan.log.decision import revision_of, time_of
 from oddspan.log.fetches import HISTORY, SNAPSHOT, histories_of
 from oddspan.log.late import LATE
 from oddspan.log.reader import StoreReader
-from oddspan.log.record import RoundRecord
+from oddspan.log.record import ANOTHER_SITE, RoundRecord
 from oddspan.log.revisions import read_history, read_revisions
 from oddspan.site.history import History
 from oddspan.site.load import open_files
@@ -68,8 +68,8 @@ class StoreSource:
         self.site = self._history.site
         if identity is None:
             raise UserError(f"{folder} holds no log: its station has not yet had a copy from another")
-        if fault := identity.mismatch(self._history.sites[0].fingerprint, identity.stations):
-            raise UserError(f"{folder} {fault}")
+        if identity.site != self._history.sites[0].fingerprint:
+            raise UserError(f"{folder} {ANOTHER_SITE}")
         self._identity, self._tip = identity, state.saved
         self._kept, self._copy = index, folder / snapshot.FILE
         self._tried_copy = index is not None

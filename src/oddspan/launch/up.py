@@ -138,7 +138,7 @@ def _plan(site: Site, folder: Path, earlier: Cluster | None, options: UpOptions,
         if options.hosts not in (None, hosts):
             raise UserError(f"{folder} was made with --hosts {hosts}, and each host keeps its own sensors")
         if options.no_spare and len(http_ports) > 2:
-            raise UserError(f"{folder} was made with a spare, and a log's stations are fixed")
+            raise UserError(f"{folder} was made with a spare, and `up` keeps its stations")
     if options.port is None:
         http = [ports.prefer(options.listen, port) for port in http_ports]
     else:

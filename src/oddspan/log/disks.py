@@ -11,7 +11,7 @@ Any station that starts may have left a disk behind, in a machine that will wake
 back, too. So each start only makes the next *claim*, and a station with an earlier claim has no vote until it
 has made a later one, and caught up.
 
-Every station keeps the highest that it has heard of, and a new disk votes only once all have answered it so.
+Every station keeps the highest that it has heard of, and a new disk votes only once all voters answer it so.
 """
 
 import secrets
@@ -49,6 +49,8 @@ class Disks(Struct, frozen=True, array_like=True):
     lineage: tuple[Replacement, ...] = ()
     rejected: bool = False
     """This disk has lost data, and the last stations that it met held a log that does not go with its own."""
+    upgraded: tuple[str, ...] = ()
+    """The stations that have run a release which follows a change of membership."""
 
     @property
     def last_loss(self) -> int:
@@ -88,7 +90,10 @@ class Disks(Struct, frozen=True, array_like=True):
             claims |= {name: max(each, claims.get(name, each)) for name, each in other.claims.items()}
             spared |= {name: max(each, spared.get(name, each)) for name, each in other.spared.items()}
         lineage = max((each.lineage for each in (self, *others)), key=len)
-        return structs.replace(self, latest=latest, claims=claims, spared=spared, lineage=lineage)
+        upgraded = tuple(sorted({name for each in (self, *others) for name in each.upgraded}))
+        return structs.replace(
+            self, latest=latest, claims=claims, spared=spared, lineage=lineage, upgraded=upgraded
+        )
 
     def adopted_by(self, name: str) -> "Disks":
         """An empty disk or a backup says that it has lost data, so it may be any station's present one."""
@@ -96,7 +101,8 @@ class Disks(Struct, frozen=True, array_like=True):
 
     def claimed_by(self, name: str, start: int) -> "Disks":
         claim = Claim(self.claims.get(name, Claim()).turn + 1, start)
-        return structs.replace(self, claim=claim, claims=self.claims | {name: claim})
+        upgraded = tuple(sorted({*self.upgraded, name}))
+        return structs.replace(self, claim=claim, claims=self.claims | {name: claim}, upgraded=upgraded)
 
     def sparing(self, starts: dict[str, int]) -> "Disks":
         spared = {name: (self.latest[name], start) for name, start in starts.items()}

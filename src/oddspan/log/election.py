@@ -5,8 +5,9 @@ one-way partition counts as a cut at both ends. A station campaigns only over a 
 leader either, so a station that is cut off never raises its term, and cannot unseat a working leader when it
 returns. A leader without a linked voter resigns. Among equals the best *rank* goes first, which avoids duels:
 the most gateways, then one that is *fit* to do a leader's whole job, then the furthest round, then the first
-in the cluster file. Gateways count for more, as an alarm can be sent late, and a round cannot be made late.
+by seat. Gateways count for more, as an alarm can be sent late, and a round cannot be made late.
 Each station passes on the *standing* of the third, so ranks and pending rounds reach across one cut link.
+Only members take part, so a copy can hold nobody up.
 """
 
 import math
@@ -35,7 +36,7 @@ SURGE_GATEWAYS: Final = 10
 class Lease(NamedTuple):
     """An order to conduct rounds.
 
-    Gateways prefer the higher term. A station without a pair has its index for a term, below any leader's.
+    Gateways prefer the higher term. A station without a pair has its seat for a term, below any leader's.
     """
 
     term: int
@@ -46,7 +47,7 @@ class Election:
     def __init__(self, replica: Replica, now_s: float, poll: Callable[[], int]) -> None:
         self._replica = replica
         self._started_s = now_s
-        self._heard_s: dict[int, float] = {}
+        self._heard_s: dict[str, float] = {}
         self._ever_saved = 0
         self._heard_whole = False
         """A peer that has not lost data."""
@@ -55,9 +56,9 @@ class Election:
         self._gateways_before = self._most_gateways = 0
         self._dark = False
         """It has lost its last gateway, and another station has had some ever since."""
-        self._frontiers: dict[int, int] = {}
+        self._frontiers: dict[str, int] = {}
         self.patience = GracePeriod(now_s, poll)
-        self.beats: dict[int, Heartbeat] = {}
+        self.beats: dict[str, Heartbeat] = {}
         """The last beat of each peer that is not silent."""
         self.gateways = 0
         self.fit = True
@@ -65,7 +66,7 @@ class Election:
         self.disputed = False
         """A peer has shown a log that does not go with this station's."""
 
-    def hear(self, peer: int, beat: Heartbeat, now_s: float) -> None:
+    def hear(self, peer: str, beat: Heartbeat, now_s: float) -> None:
         saved, theirs = self._replica.state.saved.rounds, beat.report.state
         # A backup that is ahead of a voter may hold other rounds, so it counts only once copied.
         if theirs.lost and theirs.saved.rounds > saved and self._replica.role is not Role.RECOVERING:
@@ -86,7 +87,8 @@ class Election:
             if now_s - self._heard_s[peer] > max(SILENCE_S, LAGS_OF_SILENCE * beat.lag_s):
                 del self.beats[peer]
 
-        replica, voters = self._replica, self.voters
+        replica = self._replica
+        voters = replica.name in replica.voters and self.voters
         if replica.role >= Role.CANDIDATE:
             if not voters or self._outranked_for_long():
                 replica.resign()
@@ -102,7 +104,7 @@ class Election:
         self._tell_patience()
 
     def _tell_patience(self) -> None:
-        replica, absent = self._replica, self.absent
+        replica, absent = self._replica, self.missed
         self._frontiers |= {peer: each.frontier for peer, each in self.present.items()}
         if not absent:
             self._whole_s = self._now_s
@@ -113,48 +115,84 @@ class Election:
         backlog = bool(self.pair) and self.horizon > saved
         self.patience.hears_gateways = self.gateways > 0
         self.patience.tick(self._now_s, saved, leading, bool(absent), heard_from, backlog)
-        echoes = (beat.poll_echo or (None, 0) for beat in self.beats.values() if beat.standing)
+        echoes = (beat.poll_echo or (None, 0) for beat in self._fellows.values() if beat.standing)
         self.patience.answered(
             min((poll * (start == replica.start) for start, poll in echoes), default=math.inf)
         )
 
     @property
-    def present(self) -> dict[int, Standing]:
+    def peers(self) -> list[str]:
+        """The other members."""
+        return [name for name in self._replica.members.stations if name != self._replica.name]
+
+    @property
+    def _fellows(self) -> dict[str, Heartbeat]:
+        return {peer: self.beats[peer] for peer in self.peers if peer in self.beats}
+
+    @property
+    def sources(self) -> dict[str, Heartbeat]:
+        """Whom to ask for records. A copy may be behind a slow link, so it is the last resort."""
+        fellows, saved = self._fellows, self._replica.state.saved
+        can_help = any(beat.sound and beat.report.state.saved.size > saved.size for beat in fellows.values())
+        return fellows if can_help else self.beats
+
+    def third(self, peer: str) -> Standing | None:
+        """What to pass on to that peer."""
+        others = (beat.standing for third, beat in self._fellows.items() if third != peer)
+        return next(others, None) if peer in self.peers and self._is_member else None
+
+    @property
+    def _is_member(self) -> bool:
+        return self._replica.name in self._replica.members.seats
+
+    @property
+    def present(self) -> dict[str, Standing]:
         """The peers whose pending rounds can be had, at first or second hand."""
-        peers, found = self._replica.peers, dict[int, Standing]()
+        peers, found = self.peers, dict[str, Standing]()
         for peer, beat in self.linked.items():
             found |= {third: beat.third for third in peers if third != peer and beat.third}
-        return found | {peer: each for peer, beat in self.beats.items() if (each := beat.standing)}
+        return found | {peer: each for peer, beat in self._fellows.items() if (each := beat.standing)}
 
     @property
-    def absent(self) -> list[int]:
+    def absent(self) -> list[str]:
         present = self.present
-        return [peer for peer in self._replica.peers if peer not in present]
+        return [peer for peer in self.peers if peer not in present]
 
     @property
-    def linked(self) -> dict[int, Heartbeat]:
-        return {peer: beat for peer, beat in self.beats.items() if beat.hears and not beat.stalled}
+    def missed(self) -> list[str]:
+        """The absent that may hold verdicts: not one that is gone, or without which rounds were made."""
+        replica, members = self._replica, self._replica.members
+        is_past = members.is_gone or replica.state.saved.rounds > members.rounds
+        return [peer for peer in self.absent if peer not in (replica.gone, is_past and members.left_out)]
 
     @property
-    def leader(self) -> int | None:
+    def linked(self) -> dict[str, Heartbeat]:
+        return {peer: beat for peer, beat in self._fellows.items() if beat.hears and not beat.stalled}
+
+    @property
+    def leader(self) -> str | None:
         """The station that leads or campaigns under the present term, if it is this one or linked to it."""
         replica = self._replica
         if replica.role >= Role.CANDIDATE:
-            return replica.index
+            return replica.name
         for peer, beat in self.linked.items():
             if beat.report.role >= Role.CANDIDATE and beat.report.state.term == replica.state.term:
                 return peer
         return None
 
     @property
-    def pair(self) -> tuple[int, ...]:
+    def pair(self) -> tuple[str, ...]:
         """The leader and the first follower that is in step with it, as known at first hand."""
         replica, leader = self._replica, self.leader
         if replica.role is Role.LEADER:
-            for peer, beat in sorted(self.voters.items()):
+            for peer, beat in self.voters.items():
                 if beat.report.state.term == replica.state.term and beat.reach >= 0:
-                    return replica.index, peer
-        return self.beats[leader].pair if leader is not None and leader != replica.index else ()
+                    return replica.name, peer
+        return self.pair_in(self.beats[leader]) if leader is not None and leader != replica.name else ()
+
+    def pair_in(self, beat: Heartbeat) -> tuple[str, ...]:
+        seats = (beat.report.state.members or self._replica.members).seats
+        return tuple(seats[seat] for seat in beat.pair if seat < len(seats))
 
     @property
     def furthest_saved(self) -> int:
@@ -186,6 +224,8 @@ class Election:
     @property
     def duty(self) -> Lease | None:
         replica = self._replica
+        if not self._is_member:
+            return None
         if replica.role >= Role.CANDIDATE:
             proposal = replica.state.proposal
             return Lease(replica.state.term, max(self.horizon, proposal.end.rounds if proposal else 0))
@@ -196,24 +236,29 @@ class Election:
         first = not self._near_leader and self._first_among({peer: present[peer] for peer in self.linked})
         # One that alone reaches the gateways may have no vote, and so no way to take the lead.
         if settled and (first or self._now_s - self._alone_s >= SILENCE_S):
-            return Lease(replica.index, self.horizon)
+            return Lease(replica.members.seat(replica.name), self.horizon)
         return None
 
     @property
-    def voters(self) -> dict[int, Heartbeat]:
-        return {peer: beat for peer, beat in self.linked.items() if beat.report.role is not Role.RECOVERING}
+    def voters(self) -> dict[str, Heartbeat]:
+        voters, linked = self._replica.voters, self.linked.items()
+        return {
+            peer: beat for peer, beat in linked if peer in voters and beat.report.role is not Role.RECOVERING
+        }
 
     @property
     def _near_leader(self) -> bool:
         return self.leader is not None or any(beat.led for beat in self.linked.values())
 
     @property
-    def _rivals(self) -> dict[int, Standing]:
-        return {peer: each for peer, each in self.present.items() if each.votes}
+    def _rivals(self) -> dict[str, Standing]:
+        voters = self._replica.voters
+        return {peer: each for peer, each in self.present.items() if each.votes and peer in voters}
 
-    def _first_among(self, peers: dict[int, Standing]) -> bool:
-        mine = (self.reach, self.fit, self.frontier, -self._replica.index)
-        return all(mine > (each.reach, each.fit, each.frontier, -peer) for peer, each in peers.items())
+    def _first_among(self, peers: dict[str, Standing]) -> bool:
+        seat = self._replica.members.seat
+        mine = (self.reach, self.fit, self.frontier, -seat(self._replica.name))
+        return all(mine > (each.reach, each.fit, each.frontier, -seat(peer)) for peer, each in peers.items())
 
     def _outranked_for_long(self) -> bool:
         if all((each.reach, each.fit) <= (self.reach, self.fit) for each in self._rivals.values()):

@@ -1,107 +1,76 @@
-"""Which log a station holds, and which of its peers it may believe."""
+"""Which stations keep the log, and which of them vote. Each change is a note in the log.
 
-import logging
-from collections.abc import Sequence
-from typing import Final
+There are three *seats*. A member keeps its seat, as that decides which terms are its own. Two or three
+members vote. A third member that does not is *left out*: it follows the log, and waits to be taken in.
+"""
 
-from msgspec import structs
+from collections.abc import Iterable
+from contextlib import suppress
+from typing import Annotated, Final
 
-from oddspan.log.disks import Disks
-from oddspan.log.messages import Heartbeat
-from oddspan.log.record import Identity, LogHead
-from oddspan.log.replica import Replica, Role
-from oddspan.log.transfer import Transfer
+import msgspec
+from msgspec import Meta, Struct, structs
 
-log = logging.getLogger(__name__)
+from oddspan.log.record import Count, LogHead, LogRecord, Note
 
-_MEETING_S: Final = 3.0
-"""Every station that is running has been heard this long after a start."""
+SEATS: Final = 3
+ANOTHER_CLUSTER: Final = "the log of another cluster, whose stations are"
+MEMBERSHIP: Final = "membership-"
+"""The id of such a note is this and its number."""
 
 
-class Membership:
-    """Lasts as long as one start."""
+class Membership(Struct, frozen=True, array_like=True, tag="membership"):
+    seats: Annotated[tuple[str, ...], Meta(max_length=SEATS)]
+    """By seat, its station's name, or nothing."""
+    left_out: str = ""
+    notes: Count = 0
+    rounds: Count = 0
+    """The log's size once this was saved. A log's first membership is in its identity, and has no note."""
+    is_gone: bool = False
+    """An operator has said so of the station that is left out."""
 
-    def __init__(
-        self, replica: Replica, names: Sequence[str], identity: Identity | None, disks: Disks, now_s: float
-    ) -> None:
-        self.identity, self.disks = identity, disks
-        self.strangers: dict[int, str] = {}
-        """The peers that are not believed, and why."""
-        self.forked: set[tuple[int, int]] = set()
-        """Each peer that has saved other rounds, with the start in which it showed that."""
-        self._replica, self._names, self._started_s = replica, names, now_s
-        self._name = names[replica.index]
-        self._logs: dict[int, Identity | None] = {}
+    @property
+    def stations(self) -> tuple[str, ...]:
+        return tuple(filter(None, self.seats))
 
-    def admits(self, peer: int, beat: Heartbeat, transfer: Transfer, now_s: float) -> bool:
-        if self.identity is None:
-            self._choose_log(peer, beat, now_s)
-        if beat.identity and beat.identity == self.identity and not self.other_past(peer, beat):
-            self._compare_disks(beat.disks)
-        if not self.strangeness(peer, beat) and self._contradicts(beat.report.state.saved, transfer):
-            self.forked.add((peer, beat.report.start))
-        self.strangers.pop(peer, None)
-        if fault := self.strangeness(peer, beat):
-            self.strangers[peer] = fault
-        return not fault
+    @property
+    def voters(self) -> frozenset[str]:
+        return frozenset(self.seats) - {"", self.left_out}
 
-    def _choose_log(self, peer: int, beat: Heartbeat, now_s: float) -> None:
-        """A copy of the wrong one of two logs would make that look like the right one."""
-        self._logs[peer] = beat.identity
-        logs = {each for each in self._logs.values() if each and not each.mismatch(None, self._names)}
-        heard = len(self._logs) == len(self._replica.peers) or now_s - self._started_s > _MEETING_S
-        if heard and len(logs) == 1:
-            (self.identity,) = logs
-            self._replica.state = structs.replace(self._replica.state, saved=LogHead.origin(self.identity))
+    def seat(self, name: str) -> int:
+        """One that is no member ranks behind all."""
+        return self.seats.index(name) if name in self.seats else SEATS
 
-    def _compare_disks(self, theirs: Disks) -> None:
-        replica, name, disks = self._replica, self._name, self.disks.merged(theirs)
-        if replica.state.lost:
-            disks = structs.replace(disks.adopted_by(name), renewed=replica.start)
-        unclaimed = disks.outbids(name, disks) or disks.claim.start != replica.start
-        if unclaimed and not disks.outdates(name, disks):
-            if replica.role is not Role.RECOVERING:
-                log.error("this station has since been started on another folder; it must catch up again")
-            # This is as good as a start, as only answers that confirm the new claim count.
-            disks = disks.claimed_by(name, replica.start)
-            replica.role, replica.answers = Role.RECOVERING, {}
-        self.disks = disks
+    def leaving_out(self, name: str, is_gone: bool = False) -> "Membership":
+        """With no name, all vote."""
+        return Membership(self.seats, name, is_gone=is_gone)
 
-    def other_past(self, peer: int, beat: Heartbeat) -> str | None:
-        """Why not even what this peer says of the disks may be believed."""
-        mine, theirs = self.disks, beat.disks
-        if mine.parted_from(theirs):
-            return "knows of other replacements than this station, so the outdated one must be emptied"
-        if mine.outdates(self._names[peer], theirs, beat.report.state.lost):
-            return "runs on a disk that was replaced"
-        if mine.gave_up(theirs, beat.report.state):
-            return "holds rounds whose loss was accepted, so it must be emptied"
-        if theirs.gave_up(mine, self._replica.state):
-            return "says that this station holds rounds whose loss was accepted, so it must be emptied"
-        return None
+    def with_third(self, name: str) -> "Membership":
+        """Beside two voters, which keep their seats. It is left out at first. With no name, there is none."""
+        seats = (*self.seats, "")[:SEATS]
+        return Membership(tuple(each if each in self.voters else name for each in seats), name)
 
-    def strangeness(self, peer: int, beat: Heartbeat) -> str | None:
-        """Why nothing that this peer says may be believed."""
-        if beat.identity is None:
-            return "cannot use its store" if beat.stalled else "holds no log"
-        if beat.identity != self.identity:
-            held = f"{beat.identity.title}, with {beat.report.state.saved.rounds:,} rounds"
-            return beat.identity.mismatch(None, self._names) or (
-                f"holds a log that was initialised apart from this one: {held}"
-                if self.identity
-                else f"holds {held}"
-            )
-        if fault := self.other_past(peer, beat):
-            return fault
-        if self.disks.outdates(self._name, self.disks):
-            return "knows of a later disk of this station"
-        if (peer, beat.report.start) in self.forked:
-            return "has saved other rounds than this station, so one of them must be emptied"
-        return None
+    def note(self, tip: LogHead) -> Note:
+        saved = structs.replace(self, notes=tip.notes + 1, rounds=tip.rounds)
+        return tip.next_note(f"{MEMBERSHIP}{tip.notes}", msgspec.msgpack.encode(saved))
 
-    def _contradicts(self, theirs: LogHead, transfer: Transfer) -> bool:
-        """A shorter log finds that out when it fetches, but a longer one must not serve until then."""
-        mine = self._replica.state.saved
-        if mine.size > theirs.size and self._replica.role is Role.RECOVERING:
-            return not transfer.may_continue(theirs)
-        return mine.size == theirs.size and mine != theirs
+
+def last_membership(records: Iterable[LogRecord]) -> Membership | None:
+    found = None
+    for record in records:
+        if isinstance(record, Note) and record.id.startswith(MEMBERSHIP):
+            with suppress(msgspec.DecodeError, UnicodeDecodeError):
+                found = msgspec.msgpack.decode(record.body, type=Membership)
+    return found
+
+
+class Waiver(Struct, frozen=True, array_like=True):
+    """An operator's word that one station is `gone`, and that no other one's disk is an old copy."""
+
+    gone: str
+    recalled: str
+    """The station that was left out, and votes in place of the one that is gone."""
+    notes: Count
+    """It ends with the first membership that is later than so many notes."""
+    starts: tuple[int, ...]
+    """Of the stations for which it holds."""

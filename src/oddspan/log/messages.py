@@ -8,6 +8,7 @@ from msgspec import Meta, Struct
 from oddspan.log.calendar import Sighting
 from oddspan.log.disks import Disks
 from oddspan.log.draft import Draft
+from oddspan.log.membership import Waiver
 from oddspan.log.record import Chain, Count, Gap, Identity, LogHead, LogRecord, Unchained
 from oddspan.log.replica import ReplicaReport, Role
 from oddspan.protocol.names import Names
@@ -70,7 +71,7 @@ class Heartbeat(Struct, frozen=True, array_like=True, tag="beat"):
     led: bool = False
     """It leads or campaigns, or has a link both ways to a station that does."""
     pair: tuple[Annotated[int, Meta(ge=0, le=2)], ...] = ()
-    """The leader and its partner, if it is the leader or linked to it and they can save."""
+    """The seats of the leader and its partner, if it is the leader or linked to it and they can save."""
     reach: Reach = 0
     """How many gateways it is connected to, or -1 while it is far behind or cannot open its store."""
     frontier: Count = 0
@@ -107,6 +108,9 @@ class Heartbeat(Struct, frozen=True, array_like=True, tag="beat"):
     """Its log needs nothing from before this position in the receiver's queue."""
     bars: dict[str, str] = {}
     """By the id of one of its `notes`, that of a note after which it must not be saved."""
+    listed: tuple[str, ...] = ()
+    """The stations in its cluster file. A release that knows of no membership gives none."""
+    waiver: Waiver | None = None
 
     @property
     def leads(self) -> bool:

@@ -22,7 +22,7 @@ from typing import Final, NamedTuple
 
 from msgspec import structs
 
-from oddspan.errors import LastingError
+from oddspan.errors import LastingError, UserError
 from oddspan.log.calendar import Calendar, Sightings
 from oddspan.log.database import BrokenStoreError, DisplacedStoreError, StoreError
 from oddspan.log.decision import Decision, revision_of
@@ -30,7 +30,7 @@ from oddspan.log.disks import Disks
 from oddspan.log.draft import Draft, draft_of
 from oddspan.log.election import BEAT_S, SILENCE_S, Election
 from oddspan.log.ledger import Ledger
-from oddspan.log.membership import Membership
+from oddspan.log.membership import ANOTHER_CLUSTER, Waiver
 from oddspan.log.messages import Chunk, Fetch, Heartbeat, Message, Offer, RepairReply, RepairRequest, bounded
 from oddspan.log.notes import WaitingNotes
 from oddspan.log.numbering import foreseen, propose
@@ -39,13 +39,15 @@ from oddspan.log.poll import Polls
 from oddspan.log.queue import Queue
 from oddspan.log.reader import Span
 from oddspan.log.receipts import Receipts
-from oddspan.log.record import Identity, LogHead
+from oddspan.log.record import ANOTHER_SITE, Identity, LogHead
 from oddspan.log.repair import Repair
 from oddspan.log.replica import Replica, ReplicaReport, Role, State
 from oddspan.log.revisions import revision_id
+from oddspan.log.seating import LEAVE_OUT_S, Seating
 from oddspan.log.standin import DegradedLeader
 from oddspan.log.status import ReplicaStatus, names_of, standing
 from oddspan.log.store import UNFINISHED, Store, Write
+from oddspan.log.trust import Trust
 from oddspan.runtime.trouble import Trouble, failed_write
 
 TICK_S: Final = 0.05
@@ -58,13 +60,14 @@ SLOW_S: Final = 1.0
 _STALLING: Final = "this station takes no part, and keeps trying"
 _REPLACING: Final = "it will be set aside, and what it lacks copied from the other stations"
 _REOPENING: Final = "this station starts again from what is in its folder"
+_UNLISTED: Final = "is not in this station's cluster file"
 _REPLACED: Final = (
     "is from before `oddspan replace-station` gave this station another disk, and may hold other rounds."
     " Leave this station stopped. If it is to take the place of its replacement, give it an empty folder"
 )
 
 
-_Sends = list[tuple[int, Message]]
+_Sends = list[tuple[str, Message]]
 
 
 class _CopiedStoreError(BrokenStoreError):
@@ -92,6 +95,8 @@ class ReplicaNode:
         stations: Sequence[str],
         *,
         site: str,
+        copies: Sequence[str] = (),
+        leave_out_s: float = LEAVE_OUT_S,
         calendar: Calendar | None = None,
         new_start: Callable[[], int] = lambda: secrets.randbits(62),
     ) -> None:
@@ -101,9 +106,11 @@ class ReplicaNode:
         self.reader = store.reader(self._complaints.append)
         """For any thread. It raises StoreError in place of damaged data, which then gets repaired."""
         self._store, self._site, self._new_start = store, site, new_start
-        self._names = tuple(stations)
+        self._leave_out_s = leave_out_s
+        self.set_stations(stations, copies)
+        self._waivers: deque[tuple[str, Future[Waiver]]] = deque()
         self._calendar = calendar or Calendar()
-        self._messages: deque[tuple[int, Message]] = deque(maxlen=MAX_QUEUED)
+        self._messages: deque[tuple[str, Message]] = deque(maxlen=MAX_QUEUED)
         self._rounds: deque[Sightings | Decision] = deque()
         self._gateways, self._fitness = deque([0], maxlen=1), deque([True], maxlen=1)
         self._unplayed = deque[int | None]([None], maxlen=1)
@@ -124,16 +131,27 @@ class ReplicaNode:
         self._may_rebuild = True
         """Unless that has failed for this file."""
         # Until the store is first open, these only remember what to tell the peers.
-        self._replica = Replica(self._names.index(name), len(self._names), State(), 0)
-        self._members = Membership(self._replica, self._names, None, Disks(), 0)
+        self._replica = Replica(name, tuple(stations), State(), 0)
+        self._trust = Trust(self._replica, None, Disks(), 0)
         self._queue = Queue((), End())
-        self._sent: dict[int, tuple[Heartbeat, float]] = {}
+        self._sent: dict[str, tuple[Heartbeat, float]] = {}
         self._stall = Trouble(f"{store.path} can be written again")
         self._damage = Trouble(f"{store.path} has no known damage any more")
         self._blindness = Trouble(f"{store.path} can be read again")
 
     def receive(self, peer: str, message: Message) -> None:
-        self._messages.append((self._names.index(peer), message))
+        if peer in self._peers:
+            self._messages.append((peer, message))
+
+    def set_stations(self, stations: Sequence[str], copies: Sequence[str] = ()) -> None:
+        """Those of its cluster file. It talks to no others."""
+        self._listed, self._is_copy = tuple(stations), self.status.name in copies
+        self._peers = [name for name in (*stations, *copies) if name != self.status.name]
+
+    def go_on_without(self, gone: str) -> Future[Waiver]:
+        """An operator vouches for the disks of the two other stations. The future may raise UserError."""
+        self._waivers.append(asked := (gone, Future[Waiver]()))
+        return asked[1]
 
     def decide(self, decision: Decision) -> None:
         """Its `round` is its tick. It is dated here, unless it has a time."""
@@ -210,10 +228,17 @@ class ReplicaNode:
             sends = self._work(now_s, early) if self._open and not self._stuck else self._wait_for_disk(now_s)
         except StoreError as error:
             self._give_up(error, now_s)
-        return Ready([(self._names[peer], message) for peer, message in sends], self.status)
+        self.status = structs.replace(self.status, stale=self._may_serve_stale(now_s))
+        return Ready(sends, self.status)
 
     def close(self) -> None:
         self._store.close()
+
+    def _may_serve_stale(self, now_s: float) -> bool:
+        """A backup may hold rounds that were given up, and of two logs that meet, either may be wrong."""
+        if self.status.serving or not (self._open and self._trust.has_met(now_s)):
+            return False
+        return not (self._synced.state.lost or self._election.disputed)
 
     def _start(self, now_s: float) -> None:
         store = self._store
@@ -223,14 +248,18 @@ class ReplicaNode:
         disks = store.disks()
         # A log that has its revision 0, or may yet copy one, needs no folder to say what its site is.
         site = None if state.lost or disks.own or store.has_note(revision_id(0)) else self._site
-        if identity and (fault := identity.mismatch(site, self._names)):
-            raise LastingError(f"{store.path.parent} {fault}")
+        if identity and site not in (None, identity.site):
+            raise LastingError(f"{store.path.parent} {ANOTHER_SITE}")
         self._synced, self._stuck, self._stand_in = Write(identity, state, disks=disks), None, None
-        self._replica = replica = Replica(self._replica.index, len(self._names), state, self._new_start())
-        self._members = Membership(replica, self._names, identity, disks, now_s)
+        founders = identity.stations if identity else self._listed
+        self._replica = replica = Replica(self.status.name, founders, state, self._new_start())
+        if {*(stations := replica.members.stations)}.isdisjoint((replica.name, *self._peers)):
+            raise LastingError(f"{store.path.parent} holds {ANOTHER_CLUSTER} {', '.join(stations)}")
+        self._trust = Trust(replica, identity, disks, now_s)
         self._refuse_if_replaced()
         self._election = Election(replica, now_s, self._polls.renew)
         self._election.disputed = disks.rejected
+        self._seating = Seating(replica, self._election, self._leave_out_s, now_s)
         self._repair = Repair(store, replica, self._election, now_s)
         self._ledger = Ledger(store, self._repair.transfer, state.saved.rounds, self._is_withdrawn)
         self._queue = Queue(store.queued(), self._ledger.end)
@@ -250,7 +279,7 @@ class ReplicaNode:
             raise
 
     def _refuse_if_replaced(self) -> None:
-        disks = self._members.disks
+        disks = self._trust.disks
         if disks.outdates(self.status.name, disks, self._synced.state.lost):
             raise LastingError(f"{self._store.path.parent} {_REPLACED}")
 
@@ -260,11 +289,11 @@ class ReplicaNode:
         if isinstance(error, BrokenStoreError) and (self._queue.abridged or not self._open):
             with suppress(StoreError):
                 source, drafts = self._store.rescue()
-                source = self._members.identity if self._open else source
+                source = self._trust.identity if self._open else source
                 self._rescued.setdefault(source, []).extend(drafts if source else ())
         if self._open:
             held = self._queue.whole([*self._queue.drafts.values()])
-            self._rescued.setdefault(self._members.identity, []).extend(held)
+            self._rescued.setdefault(self._trust.identity, []).extend(held)
         self._open, self._retry_s = False, now_s + RETRY_S
         self._synced, self._stuck, self._stand_in = Write(None, State(lost=True)), None, None
         try:
@@ -293,7 +322,7 @@ class ReplicaNode:
         self._may_rebuild = True
 
     def _work(self, now_s: float, early: Callable[[str, Message], None] | None) -> _Sends:
-        replica, election, members, repair = self._replica, self._election, self._members, self._repair
+        replica, election, trust, repair = self._replica, self._election, self._trust, self._repair
         sends: _Sends = []
         for _ in range(len(self._messages)):
             peer, message = self._messages.popleft()
@@ -304,8 +333,8 @@ class ReplicaNode:
                 self._messages.appendleft((peer, message))  # Or sound records would be given up as damaged.
                 raise _NeededStoreError(repair.transfer.broken)
         if early and replica.unstored:
-            for peer, request in repair.transfer.requests(replica.state.saved, election.beats, now_s):
-                early(self._names[peer], request)
+            for peer, request in repair.transfer.requests(replica.state.saved, election.sources, now_s):
+                early(peer, request)
         self._notes.follow(readable=self.status.notes == self._synced.state.saved.notes)
         self._notes.saved(replica.unstored)
         self._ledger.take(replica.unstored)
@@ -314,13 +343,17 @@ class ReplicaNode:
         election.gateways = self._gateways[0]
         election.fit = self._fitness[0] and repair.transfer.broken is None and not self._is_slow()
         election.frontier, election.placing = self._queue.frontier.rounds, self._ledger.end.placing
+        self._take_waivers()
         election.tick(now_s)
-        members.disks = structs.replace(members.disks, rejected=election.disputed and election.outdated)
+        self._seating.tick(now_s)
+        trust.disks = structs.replace(trust.disks, rejected=election.disputed and election.outdated)
+        if replica.can_propose and (change := self._seating.change(self._listed, trust.disks.upgraded)):
+            replica.change_members(change)
         if replica.can_propose:
             self._propose()
 
-        head = members.identity, replica.state, replica.drain()
-        if not self._write(Write(*head, disks=members.disks, originals=repair.drain()), now_s):
+        head = trust.identity, replica.state, replica.drain()
+        if not self._write(Write(*head, disks=trust.disks, originals=repair.drain()), now_s):
             return []
         self._refuse_if_replaced()
         self._stand_in = None
@@ -328,11 +361,22 @@ class ReplicaNode:
         self._look_for_damage(now_s)
         fault = repair.transfer.fault
         own = structs.replace(self._own_status(), damage=fault and f"its log has a fault: {fault}")
-        self.status = standing(own, replica, election, self._names, members.strangers)
+        unlisted = {peer: _UNLISTED for peer in replica.witnesses.difference(self._peers)}
+        self.status = standing(own, replica, election, trust.strangers | unlisted, self._is_copy)
         self._notes.follow(readable=True)
-        self._polls.settle(replica, election.voters.values())
+        self._polls.settle(replica, election.voters)
         self._stall.end()
         return [*self._beats(self._beat, now_s), *sends, *repair.requests(now_s)]
+
+    def _take_waivers(self) -> None:
+        while self._waivers:
+            gone, given = self._waivers.popleft()
+            if given.set_running_or_notify_cancel():
+                try:
+                    self._replica.waive(waiver := self._seating.waiver(gone))
+                    given.set_result(waiver)
+                except UserError as refusal:
+                    given.set_exception(refusal)
 
     @property
     def _lag_s(self) -> float:
@@ -354,7 +398,7 @@ class ReplicaNode:
         self._replica.propose(self._replica.state.saved.chained(self._notes.around(bounded(verdicts))))
 
     def _take_rounds(self, now_s: float) -> None:
-        queue, calendar, identity = self._queue, self._calendar, self._members.identity
+        queue, calendar, identity = self._queue, self._calendar, self._trust.identity
         calendar.follow(self._ledger.last, 1000 * identity.start_s if identity else 0)
         if self._rescued and identity:
             for source in identity, LogHead.origin(identity).round_digest, None:
@@ -373,7 +417,7 @@ class ReplicaNode:
             self._rounds.popleft()
         else:
             self._dating_s = float("inf")
-        self.receipts.take(queue.add, None if self._replica.state.lost else self._members.disks.last_loss)
+        self.receipts.take(queue.add, None if self._replica.state.lost else self._trust.disks.last_loss)
         queue.settle(self._ledger.end, self._ledger.settles)
         self.receipts.settle(queue.drafts, self._ledger.settles)
 
@@ -381,7 +425,7 @@ class ReplicaNode:
         """Its feed sends it again behind the lost rounds, which would all be refused if it went first."""
         if draft.last_loss is None or self._replica.state.lost:
             return False
-        return draft.last_loss in self._members.disks.earlier_losses
+        return draft.last_loss in self._trust.disks.earlier_losses
 
     def _awaits_sighting(self, decision: Decision, now_s: float) -> bool:
         """A wired round is decided within milliseconds, before a third clock can settle a dispute."""
@@ -391,8 +435,8 @@ class ReplicaNode:
         self._dating_s = min(self._dating_s, now_s)
         return now_s - self._dating_s < SILENCE_S
 
-    def _take(self, peer: int, message: Message, now_s: float) -> Message | None:
-        replica, repair, identity = self._replica, self._repair, self._members.identity
+    def _take(self, peer: str, message: Message, now_s: float) -> Message | None:
+        replica, repair, identity = self._replica, self._repair, self._trust.identity
         if isinstance(message, Heartbeat):
             self._hear(peer, message, now_s)
         elif identity is None:
@@ -410,26 +454,28 @@ class ReplicaNode:
                 return mend
             replica.learn(message.records)
             if message.after == replica.state.saved and peer in self._election.beats:
-                self._members.forked.add((peer, self._election.beats[peer].report.start))
+                self._trust.forked.add((peer, self._election.beats[peer].report.start))
         return None
 
-    def _hear(self, peer: int, beat: Heartbeat, now_s: float) -> None:
-        replica, election, members = self._replica, self._election, self._members
-        if not members.admits(peer, beat, self._repair.transfer, now_s):
+    def _hear(self, peer: str, beat: Heartbeat, now_s: float) -> None:
+        replica, election, trust = self._replica, self._election, self._trust
+        if not trust.admits(peer, beat, self._repair.transfer, now_s):
             election.disputed |= beat.identity is not None
             election.beats.pop(peer, None)
             replica.answers.pop(peer, None)
             return
         self._repair.gaps_of[peer] = beat.gaps
-        if beat.report.role is not Role.RECOVERING and members.disks.outbids(self._names[peer], beat.disks):
+        if beat.report.role is not Role.RECOVERING and trust.disks.outbids(peer, beat.disks):
             return
         election.hear(peer, beat, now_s)
-        answers = beat.disks.confirms(self.status.name, members.disks)
-        if beat.stalled and len(replica.peers) > 1 and not replica.answers:
+        answers = beat.disks.confirms(self.status.name, trust.disks)
+        if beat.stalled and len(replica.unanswered) > 1 and not replica.answers.keys() & replica.witnesses:
             answers = False  # It may forget the claim, so a station that has stored it must answer first.
+        if beat.waiver and beat.waiver.gone not in election.beats:
+            replica.waive(beat.waiver)
         replica.receive(peer, beat.report if answers else structs.replace(beat.report, echo=None))
-        if beat.sighting:
-            self._calendar.sight(self._names[peer], beat.sighting)
+        if beat.sighting and peer in election.peers:
+            self._calendar.sight(peer, beat.sighting)
         for note_id, body in beat.notes:
             self._notes.add(note_id, body, beat.bars.get(note_id))
 
@@ -448,7 +494,7 @@ class ReplicaNode:
             self._stall.report(failed_write(self._store.path, error), _STALLING)
             self._stuck, self._retry_s = write, now_s + RETRY_S
             if self._stand_in is None:
-                self._stand_in = DegradedLeader(self._replica.index, now_s)
+                self._stand_in = DegradedLeader(self.status.name, self._replica.members, now_s)
                 own = self._own_status()
                 # No reader can find what the failed write held.
                 was = self.status if write.records else own
@@ -463,15 +509,17 @@ class ReplicaNode:
     def _wait_for_disk(self, now_s: float) -> _Sends:
         if self._stuck and now_s >= self._retry_s and self._write(self._stuck, now_s):
             return []
-        members, stand_in, sends = self._members, self._stand_in, []
+        trust, stand_in, sends = self._trust, self._stand_in, []
         for _ in range(len(self._messages)):
             peer, message = self._messages.popleft()
             if isinstance(message, Heartbeat):
                 self._replica.echoes[peer] = message.report.stamp
-                if message.identity == self._synced.identity and not members.other_past(peer, message):
-                    members.disks = members.disks.merged(message.disks)
-                if stand_in and not members.strangeness(peer, message):
+                if message.identity == self._synced.identity and not trust.other_past(peer, message):
+                    trust.disks = trust.disks.merged(message.disks)
+                if stand_in and not trust.strangeness(peer, message):
                     stand_in.hear(peer, message, now_s)
+                elif stand_in:
+                    self._election.disputed |= message.identity is not None
             elif self._open and isinstance(message, Fetch | RepairRequest):
                 reply = self._take(peer, message, now_s)
                 sends += [(peer, reply)] if reply else []
@@ -479,7 +527,7 @@ class ReplicaNode:
             self._take_rounds(now_s)
             queue = self._queue
             duty = stand_in.duty(self._gateways[0], queue.frontier.rounds, now_s)
-            duty = None if members.disks.rejected else duty
+            duty = None if trust.disks.rejected else duty
             # Only the conductor tells of pending rounds, or each station would send the same alarms.
             pending = len(queue.drafts) if duty else 0
             names = names_of(queue.names, stand_in.beats(now_s).values())
@@ -502,13 +550,14 @@ class ReplicaNode:
         if self._repair.may_set_aside(now_s) and not self._queue.forecast:
             raise _CopiedStoreError(transfer.broken)
 
-    def _beat(self, peer: int) -> Heartbeat:
+    def _beat(self, peer: str) -> Heartbeat:
         election, theirs = self._election, self._election.beats.get(peer)
+        seats = self._replica.members.seats
         beat = Heartbeat(
-            self._members.identity,
+            self._trust.identity,
             self._replica.report(peer),
             led=election.leader is not None,
-            pair=election.pair,
+            pair=tuple(seats.index(name) for name in election.pair if name in seats),
             reach=election.reach,
             lag_s=self._lag_s,
             notes=self._notes.first,
@@ -517,18 +566,26 @@ class ReplicaNode:
             sound=self._repair.transfer.fault is None,
             sighting=self._calendar.own,
             poll=self._polls.number,
-            third=next((each.standing for third, each in election.beats.items() if third != peer), None),
-            disks=self._members.disks,
+            third=election.third(peer),
+            disks=self._trust.disks,
             gaps=self._repair.gaps,
             wanted=theirs.offer.first_wanted(self._ledger.settles) if theirs and theirs.offer else 0,
+            listed=self._listed,
+            waiver=self._replica.waiver if self._replica.gone else None,
         )
         return self._with_queue(beat, theirs, election.beats)
 
-    def _stalled_beat(self, peer: int, now_s: float) -> Heartbeat:
+    def _stalled_beat(self, peer: str, now_s: float) -> Heartbeat:
         replica, synced = self._replica, self._synced
         report = ReplicaReport(synced.state, Role.RECOVERING, replica.start, replica.echoes.get(peer))
         beat = Heartbeat(
-            synced.identity, report, hears=True, reach=-1, stalled=True, disks=self._members.disks
+            synced.identity,
+            report,
+            hears=True,
+            reach=-1,
+            stalled=True,
+            disks=self._trust.disks,
+            listed=self._listed,
         )
         if self._stand_in is None:
             return beat
@@ -536,7 +593,7 @@ class ReplicaNode:
         return self._with_queue(structs.replace(beat, reach=self._gateways[0]), beats.get(peer), beats)
 
     def _with_queue(
-        self, beat: Heartbeat, theirs: Heartbeat | None, beats: dict[int, Heartbeat]
+        self, beat: Heartbeat, theirs: Heartbeat | None, beats: dict[str, Heartbeat]
     ) -> Heartbeat:
         """It makes an offer to the leader or, with no link to that, to a station that has one."""
         queue = self._queue
@@ -553,10 +610,10 @@ class ReplicaNode:
             )
         return structs.replace(beat, hears=True, poll_echo=(theirs.report.start, theirs.poll))
 
-    def _beats(self, make: Callable[[int], Heartbeat], now_s: float) -> _Sends:
+    def _beats(self, make: Callable[[str], Heartbeat], now_s: float) -> _Sends:
         """News goes at once, and is repeated in case it was lost."""
         sends: _Sends = []
-        for peer in self._replica.peers:
+        for peer in self._peers:
             beat, last = make(peer), self._sent.get(peer)
             if last is None or beat != last[0] or now_s - last[1] >= BEAT_S:
                 self._sent[peer] = beat, now_s
@@ -565,7 +622,7 @@ class ReplicaNode:
 
     def _own_status(self) -> ReplicaStatus:
         """All that does not depend on its peers."""
-        state, disks, ledger, queue = self._synced.state, self._members.disks, self._ledger, self._queue
+        state, disks, ledger, queue = self._synced.state, self._trust.disks, self._ledger, self._queue
         return ReplicaStatus(
             self.status.name,
             self._synced.identity,
@@ -583,4 +640,5 @@ class ReplicaNode:
             lost=state.lost,
             last_loss=disks.last_loss,
             earlier_losses=disks.earlier_losses,
+            members=self._replica.members if self._synced.identity else None,
         )

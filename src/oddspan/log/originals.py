@@ -22,8 +22,8 @@ class Originals:
         self._asked_s = float("-inf")
 
     def requests(
-        self, gaps: Iterable[Gap], beats: Mapping[int, Heartbeat], now_s: float
-    ) -> Iterator[tuple[int, RepairRequest]]:
+        self, gaps: Iterable[Gap], beats: Mapping[str, Heartbeat], now_s: float
+    ) -> Iterator[tuple[str, RepairRequest]]:
         holders = {gap: [peer for peer, beat in beats.items() if _holds(beat, gap)] for gap in gaps}
         gap = next((gap for gap, peers in holders.items() if peers), None)
         if gap != self._gap:

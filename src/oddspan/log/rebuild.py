@@ -15,6 +15,7 @@ import msgspec
 from oddspan.log import pages
 from oddspan.log.database import StoreError, connect, reading, sync, translated
 from oddspan.log.disks import Disks
+from oddspan.log.membership import last_membership
 from oddspan.log.reader import Span, StoreReader
 from oddspan.log.record import (
     Identity,
@@ -109,10 +110,12 @@ def _found_head(path: Path) -> _Head | None:
     tips += _tip_of_records(path, LogHead.origin(identity))
     if (saved := max(tips, key=lambda each: each.size, default=None)) is None:
         return None
+    notes = (each for each in _sound_records(path) if isinstance(each, Note) and each.number < saved.notes)
+    members = last_membership(sorted(notes, key=lambda note: note.number))
     return _Head(
         identity,
         # Stations that know of no term take the log for a new one, in which nothing can have been lost.
-        State(term=min(saved.size, 1), saved=saved, lost=True),
+        State(term=min(saved.size, 1), saved=saved, lost=True, members=members),
         decode(found["disks"][-1], type=Disks),
         "unfinished" in found and decode(found["unfinished"][-1], type=bool),
     )

@@ -44,6 +44,7 @@ class Identity(Struct, frozen=True, array_like=True):
     site: str
     """The fingerprint of the site's revision 0."""
     stations: tuple[str, ...]
+    """Its first membership."""
 
     @classmethod
     def new(cls, site: str, stations: Sequence[str], start_time: datetime) -> Self:
@@ -56,14 +57,6 @@ class Identity(Struct, frozen=True, array_like=True):
     @property
     def title(self) -> str:
         return f"the log {self.log} of {self.start_time:%F %H:%M} UTC"
-
-    def mismatch(self, site: str | None, stations: Sequence[str]) -> str | None:
-        """Why this log does not belong to that cluster, and to that site if one is given."""
-        if site not in (None, self.site):
-            return ANOTHER_SITE
-        if self.stations != tuple(stations):
-            return f"holds the log of another cluster, whose stations are {', '.join(self.stations)}"
-        return None
 
 
 class RoundRecord(Struct, frozen=True, array_like=True, tag=0):

@@ -22,7 +22,7 @@ class Repair:
         self._store, self._replica, self._election, self._backed_s = store, replica, election, now_s
         self.transfer = Transfer(store)
         self.gaps = store.gaps()
-        self.gaps_of: dict[int, tuple[Gap, ...]] = {}
+        self.gaps_of: dict[str, tuple[Gap, ...]] = {}
         self._originals, self._placeholders = Originals(self.transfer), Placeholders(self.transfer)
         self._replacing: list[LogRecord] = []
         self._mended: list[LogRecord] = []
@@ -37,7 +37,7 @@ class Repair:
             self._replacing += run
             self._replica.state = structs.replace(state, saved=state.saved.after(run), proposal=None)
 
-    def lacking_placeholders(self, peer: int) -> RepairRequest | None:
+    def lacking_placeholders(self, peer: str) -> RepairRequest | None:
         """Ask this before taking a chunk, or its rounds would run on past a note that does not fit yet."""
         theirs = self.gaps_of.get(peer, ()) if self._replica.role is Role.RECOVERING else ()
         return self._placeholders.request(self._replica.state.saved, theirs)
@@ -68,14 +68,14 @@ class Repair:
         self.transfer.scrub(self._replica.state.saved, now_s)
 
     def may_set_aside(self, now_s: float) -> bool:
-        """Emptying a file is a loss of data, so all the others must vote, and one have a whole copy."""
-        voters = self._election.voters.values()
-        backed = len(voters) == len(self._replica.peers) and any(beat.sound for beat in voters)
+        """Emptying a file is a loss of data, so all other voters must be up, and one have a whole copy."""
+        replica, voters = self._replica, self._election.voters
+        backed = voters.keys() >= replica.witnesses - {replica.name} and any(b.sound for b in voters.values())
         if self.transfer.broken is None or not backed:
             self._backed_s = now_s
         # The waits differ so that two stations do not give up their files together.
-        return now_s - self._backed_s > 1 + self._replica.index
+        return now_s - self._backed_s > 1 + replica.members.seat(replica.name)
 
-    def requests(self, now_s: float) -> Iterator[tuple[int, Message]]:
-        yield from self.transfer.requests(self._replica.state.saved, self._election.beats, now_s)
+    def requests(self, now_s: float) -> Iterator[tuple[str, Message]]:
+        yield from self.transfer.requests(self._replica.state.saved, self._election.sources, now_s)
         yield from self._originals.requests(self.gaps, self._election.linked, now_s)

@@ -12,22 +12,34 @@ alike.
 4. The leader saves its proposal once a voter reports the same one under the same term. The others save what
    they learn that someone has saved. A follower that holds the leader's proposal may not conclude that it is
    saved: the leader may have lost it since.
-5. After any start the disk may be old or empty, so a station is no voter until it has *caught up*: it has an
-   answer, made after this start, from every other station, and has taken their highest term, their longest
+5. After any start the disk may be old or empty, so a station takes no part until it has *caught up*: it has
+   an answer, made after this start, from every other voter, and has taken their highest term, their longest
    saved log and their newest proposal. Each promise and acceptance that it may have forgotten was synced by
    the leader or the voter that it was made with, so this restores them all, if nobody else lost data too.
-6. Where two stations *know* that they lost data, rule 5 cannot hold, and neither catches up.
+6. Where two voters *know* that they lost data, rule 5 cannot hold, and neither catches up.
+7. The voters are those of the last `Membership` that a station has saved. A new one is proposed alone, and
+   is saved only by two stations that vote both before and after it.
+8. A station that learns of a new membership from another resigns. It may have had no vote meanwhile, and then
+   rule 5 has not restored the promises that were made to it.
+9. In rule 5, the voters of a membership that is only proposed count too, as it may have been saved.
+10. Until the next membership, a `Waiver` makes one station count as having answered that it has lost data. It
+    has no vote, and a station that was left out votes in its place.
 
 "In answer to" is an echo: a report repeats the last `Stamp` heard from its receiver, and a stamp changes with
 every start and every term.
 """
 
+from collections.abc import Sequence
 from enum import IntEnum
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
 from msgspec import Struct, structs
 
+from oddspan.log.membership import Membership, Waiver, last_membership
 from oddspan.log.record import Count, LogHead, LogRecord
+
+FIRST_TERM: Final = 6
+"""A seat's terms are this far apart, so they are also its own to a release that counts in twos or threes."""
 
 
 class Role(IntEnum):
@@ -63,6 +75,12 @@ class State(Struct, frozen=True, array_like=True):
     proposal: LogProposal | None = None
     lost: bool = False
     """This store began empty or as a backup, and has not caught up since."""
+    members: Membership | None = None
+    """The last that is saved, if any is."""
+
+    def after(self, records: Sequence[LogRecord]) -> "State":
+        saved, members = self.saved.after(records), last_membership(records) or self.members
+        return State(self.term, saved, self.proposal and self.proposal.beyond(saved), self.lost, members)
 
 
 class Stamp(NamedTuple):
@@ -82,24 +100,39 @@ class ReplicaReport(Struct, frozen=True, array_like=True):
 
 
 class Replica:
-    """One of two or three stations, numbered from 0.
+    """One station. The `founders` are those with which its log began.
 
     After any call, sync `state` and the records from `drain()` in one transaction before sending a `report`.
     `start` must differ from that of every earlier start of this station, whatever its disk holds.
     """
 
-    def __init__(self, index: int, stations: int, state: State, start: int) -> None:
-        self.index = index
-        self.stations = stations
+    def __init__(self, name: str, founders: tuple[str, ...], state: State, start: int) -> None:
+        self.name = name
+        self.founders = founders
         self.state = state
         self.start = start
         self.role = Role.RECOVERING
-        self.peers = tuple(peer for peer in range(stations) if peer != index)
-        self.echoes: dict[int, Stamp] = {}
-        self.answers: dict[int, State] = {}
+        self.echoes: dict[str, Stamp] = {}
+        self.answers: dict[str, State] = {}
+        self.waiver: Waiver | None = None
+        """The last that named this start. It may have ended."""
         self.unstored: list[LogRecord] = []
 
-    def report(self, peer: int) -> ReplicaReport:
+    @property
+    def members(self) -> Membership:
+        return self.state.members or Membership(self.founders)
+
+    @property
+    def next_members(self) -> Membership:
+        """As they will be once its proposal is saved."""
+        return self._members_after(self.state.proposal)
+
+    @property
+    def voters(self) -> frozenset[str]:
+        """Any two of these can save what it holds."""
+        return self._voters_of(self.members) & self._voters_of(self.next_members)
+
+    def report(self, peer: str) -> ReplicaReport:
         return ReplicaReport(self.state, self.role, self.start, self.echoes.get(peer))
 
     def drain(self) -> list[LogRecord]:
@@ -107,13 +140,17 @@ class Replica:
         records, self.unstored = self.unstored, []
         return records
 
-    def receive(self, peer: int, report: ReplicaReport) -> None:
+    def receive(self, peer: str, report: ReplicaReport) -> None:
         self.echoes[peer] = report.stamp
         if report.state.term > self.state.term:
             self._change(term=report.state.term)
             self.resign()
         if (mine := self.state.proposal) and mine.reaches(report.state.saved):
-            self._save(mine.records[: report.state.saved.size - mine.base.size])
+            self._follow(mine.records[: report.state.saved.size - mine.base.size])
+        # A damaged store may have lost the note, or what it said.
+        if (theirs := report.state.members) and self.members.notes < theirs.notes <= self.state.saved.notes:
+            self._change(members=theirs)
+            self.resign()
 
         if self.role is Role.RECOVERING:
             if self._answers_this_start(report):
@@ -121,9 +158,9 @@ class Replica:
                 self._catch_up()
         elif report.state.term == self.state.term and report.role is not Role.RECOVERING:
             if self.role is Role.CANDIDATE:
-                self._take_promise(report)
+                self._take_promise(peer, report)
             elif self.role is Role.LEADER:
-                self._take_acceptance(report.state.proposal)
+                self._take_acceptance(peer, report.state.proposal)
             elif report.role is Role.LEADER:
                 self._accept(report.state.proposal)
 
@@ -134,13 +171,13 @@ class Replica:
             if tip.precedes(record):
                 fitting.append(record)
                 tip = tip.after((record,))
-        self._save(tuple(fitting))
+        self._follow(tuple(fitting))
         if self.role is Role.RECOVERING:
             self._catch_up()
 
     def campaign(self) -> None:
-        if self.role is Role.FOLLOWER:
-            self._change(term=(self.state.term // self.stations + 1) * self.stations + self.index)
+        if self.role is Role.FOLLOWER and self.name in self._voters_of(self.members):
+            self._change(term=(self.state.term // FIRST_TERM + 1) * FIRST_TERM + self.members.seat(self.name))
             self.role = Role.CANDIDATE
 
     def resign(self) -> None:
@@ -155,18 +192,55 @@ class Replica:
         if self.can_propose and records:
             self._change(proposal=LogProposal(self.state.term, self.state.saved, records))
 
-    @property
-    def unanswered(self) -> list[int]:
-        """While recovering, the stations that have not answered this start."""
-        return [peer for peer in self.peers if peer not in self.answers]
+    def change_members(self, members: Membership) -> None:
+        self.propose((members.note(self.state.saved),))
+
+    def waiver_of(self, gone: str, *others: ReplicaReport) -> Waiver:
+        """For this station, and for those that have made these reports."""
+        states = self.state, *(report.state for report in others)
+        known = [state.members or self.members for state in states]
+        known += filter(None, (last_membership(state.proposal.records) for state in states if state.proposal))
+        last = max(known, key=lambda members: members.notes)
+        recalled = next((each.left_out for each in (last, *known) if each.left_out not in ("", gone)), "")
+        return Waiver(gone, recalled, last.notes, (self.start, *(report.start for report in others)))
+
+    def waive(self, waiver: Waiver) -> None:
+        if self.start in waiver.starts:
+            self.waiver = waiver
+
+    def end_waiver(self) -> None:
+        self.waiver = None
 
     @property
-    def beyond_bound(self) -> list[int]:
+    def gone(self) -> str | None:
+        return self.waiver.gone if self.waiver and self.members.notes <= self.waiver.notes else None
+
+    @property
+    def witnesses(self) -> frozenset[str]:
+        """The stations that between them hold all that was ever promised or saved."""
+        newest = self._newest_proposal(*self.answers.values())
+        return self.members.voters | self._members_after(newest).voters
+
+    @property
+    def unanswered(self) -> list[str]:
+        """While recovering, the stations that have yet to answer this start."""
+        return sorted(self.witnesses - {self.name, *self.answers, self.gone})
+
+    @property
+    def beyond_bound(self) -> list[str]:
         """While recovering, the stations known to have lost data, if they are too many."""
-        states = self.answers | {self.index: self.state}
-        lost = sorted(station for station, state in states.items() if state.lost)
+        states = self.answers | {self.name: self.state}
+        lost = sorted(self.witnesses & {*(name for name, state in states.items() if state.lost), self.gone})
         # Before the first term there is nothing to lose: that is how a new log reaches empty stations.
-        return lost if len(lost) > 1 and self.state.term > 0 else []
+        return lost if len(lost) > 1 and (self.state.term > 0 or self.gone) else []
+
+    def _members_after(self, proposal: LogProposal | None) -> Membership:
+        return (proposal and last_membership(proposal.records)) or self.members
+
+    def _voters_of(self, members: Membership) -> frozenset[str]:
+        if self.waiver is None or self.gone not in members.voters:
+            return members.voters
+        return (members.voters | ({self.waiver.recalled} & {*members.stations})) - {self.gone}
 
     def _answers_this_start(self, report: ReplicaReport) -> bool:
         return report.echo is not None and report.echo.start == self.start
@@ -175,22 +249,24 @@ class Replica:
         return report.echo == (self.start, self.state.term)
 
     def _catch_up(self) -> None:
-        answers = self.answers.values()
+        answers = [state for name, state in self.answers.items() if name in self.witnesses]
         if self.unanswered or self.beyond_bound or not all(map(self._has_saved, answers)):
             return
         self._change(proposal=self._newest_proposal(*answers), lost=False)
         self.answers = {}
         self.role = Role.FOLLOWER
 
-    def _take_promise(self, report: ReplicaReport) -> None:
-        if self._answers_this_campaign(report) and self._has_saved(report.state):
+    def _take_promise(self, peer: str, report: ReplicaReport) -> None:
+        both_vote = {self.name, peer} <= self._voters_of(self.members)
+        if both_vote and self._answers_this_campaign(report) and self._has_saved(report.state):
             inherited = self._newest_proposal(report.state)
             self._change(proposal=inherited and structs.replace(inherited, term=self.state.term))
             self.role = Role.LEADER
 
-    def _take_acceptance(self, theirs: LogProposal | None) -> None:
+    def _take_acceptance(self, peer: str, theirs: LogProposal | None) -> None:
         mine = self.state.proposal
-        if mine and theirs and theirs.term == mine.term and theirs.end == mine.end:
+        is_same = mine and theirs and theirs.term == mine.term and theirs.end == mine.end
+        if mine and is_same and {self.name, peer} <= self.voters:
             self._save(mine.records)
 
     def _accept(self, proposal: LogProposal | None) -> None:
@@ -207,9 +283,14 @@ class Replica:
 
     def _save(self, records: tuple[LogRecord, ...]) -> None:
         if records:
-            saved, proposal = self.state.saved.after(records), self.state.proposal
             self.unstored += records
-            self._change(saved=saved, proposal=proposal and proposal.beyond(saved))
+            self.state = self.state.after(records)
+
+    def _follow(self, records: tuple[LogRecord, ...]) -> None:
+        """Saves what another station has saved."""
+        self._save(records)
+        if last_membership(records):
+            self.resign()
 
     def _change(self, **fields: object) -> None:
         self.state = structs.replace(self.state, **fields)

@@ -134,7 +134,7 @@ class Salvage:
         return next(filter(None, (self._ask(name, request).records for name in self._names)), ())
 
     def _keep(self, records: tuple[LogRecord, ...], unfinished: bool | None = None) -> None:
-        tip, proposal = self.state.saved, self.state.proposal
+        tip = self.state.saved
         for record in records:
             if not tip.precedes(record):
                 what = "round" if isinstance(record, RoundRecord) else "note"
@@ -143,5 +143,5 @@ class Salvage:
                     f" {record.number} shows: use an empty folder, or a later backup"
                 )
             tip = tip.after((record,))
-        self.state = structs.replace(self.state, saved=tip, proposal=proposal and proposal.beyond(tip))
+        self.state = self.state.after(records)
         self._store.write(Write(self._identity, self.state, records, unfinished=unfinished))

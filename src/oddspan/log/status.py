@@ -1,11 +1,12 @@
 """What a station tells of its part in the pair."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping
 
 from msgspec import Struct, structs
 
 from oddspan.log.calendar import Sighting, TrueTime
 from oddspan.log.election import Election, Lease
+from oddspan.log.membership import Membership
 from oddspan.log.messages import Heartbeat, Standing
 from oddspan.log.record import Identity
 from oddspan.log.replica import Replica, Role
@@ -55,6 +56,9 @@ class ReplicaStatus(Struct, frozen=True):
     last_name: RoundName | None = None
     names: Names = ()
     """Those that a new verdict must follow: the ends of the log, and of the queues that it knows of."""
+    members: Membership | None = None
+    stale: bool = False
+    """It is not `serving`, but what it has saved may be shown as stale."""
 
     @property
     def last_saved(self) -> int | None:
@@ -66,26 +70,29 @@ class ReplicaStatus(Struct, frozen=True):
 
 
 def standing(
-    own: ReplicaStatus, replica: Replica, election: Election, names: Sequence[str], strangers: dict[int, str]
+    own: ReplicaStatus, replica: Replica, election: Election, strangers: Mapping[str, str], is_copy: bool
 ) -> ReplicaStatus:
     """Adds what depends on its peers."""
-    pair = election.pair or max((beat.pair for beat in election.linked.values()), default=())
-    pair = tuple(station for station in pair if station < len(names))
+    pair = election.pair or max(map(election.pair_in, election.linked.values()), default=())
     if election.leader is not None and not election.pair:
         pair = ()
-    leader = pair[0] if pair else election.leader
-    awaiting, reason = _hindrance(replica, election, names, strangers, bool(pair))
+    takes_part = is_copy or replica.name in replica.members.voters
+    awaiting, reason = _hindrance(replica, election, strangers, bool(pair))
     if own.identity is None:
         reason = f"it holds no log, and awaits a copy (only `oddspan init` makes a new one); {reason}"
+    elif replica.name not in replica.members.seats and not is_copy:
+        reason = reason or "it is no member until the cluster files of both stations of the pair list it"
+    elif not takes_part:
+        reason = reason or "it was left out, and waits to be taken in"
     return structs.replace(
         own,
-        leader=None if leader is None else names[leader],
-        pair=tuple(names[station] for station in pair),
-        serving=replica.role is not Role.RECOVERING,
+        leader=pair[0] if pair else election.leader,
+        pair=pair,
+        serving=replica.role is not Role.RECOVERING and takes_part,
         duty=election.duty,
-        awaiting=tuple(names[station] for station in awaiting),
+        awaiting=tuple(awaiting),
         reason=reason,
-        absent=bool(election.absent),
+        absent=bool(election.missed),
         outdated=election.bereft,
         holding_back=election.patience.long,
         names=names_of(own.names, election.present.values()),
@@ -97,32 +104,29 @@ def names_of(own: Names, peers: Iterable[Heartbeat | Standing]) -> Names:
 
 
 def _hindrance(
-    replica: Replica, election: Election, names: Sequence[str], strangers: dict[int, str], saving: bool
-) -> tuple[list[int], str | None]:
+    replica: Replica, election: Election, strangers: Mapping[str, str], saving: bool
+) -> tuple[list[str], str | None]:
     """The stations that this one awaits, and why."""
 
-    def listed(stations: Sequence[int]) -> str:
-        return " and ".join(names[station] for station in stations)
-
-    def explained(peers: Sequence[int]) -> str:
-        return "; ".join(f"{names[peer]} {strangers.get(peer) or _trouble(election, peer)}" for peer in peers)
+    def explained(peers: Iterable[str]) -> str:
+        return "; ".join(f"{peer} {strangers.get(peer) or trouble(election, peer)}" for peer in peers)
 
     if replica.role is not Role.RECOVERING:
-        absent = [peer for peer in replica.peers if peer not in election.voters]
+        absent = sorted(replica.voters - {replica.name, *election.voters})
         if saving and election.patience.long:
-            return election.absent, (
-                f"waiting for better records of rounds that it did not hear: {explained(election.absent)}"
+            return election.missed, (
+                f"waiting for better records of rounds that it did not hear: {explained(election.missed)}"
             )
         if saving:
             return [], None
-        if len(absent) < len(replica.peers):
+        if len(replica.voters) - len(absent) > 1:
             return [], "forming a pair"
         return absent, f"no pair: {explained(absent)}"
     if unanswered := replica.unanswered:
-        return unanswered, f"after a start it must hear from every other station: {explained(unanswered)}"
+        return unanswered, f"after a start it must hear from every other voter: {explained(unanswered)}"
     if lost := replica.beyond_bound:
-        return [station for station in lost if station != replica.index], (
-            f"{listed(lost)} have lost data, so saved rounds may be missing:"
+        return [station for station in lost if station != replica.name], (
+            f"{' and '.join(lost)} have lost data, so saved rounds may be missing:"
             " put their folders back, or see `oddspan replace-station`"
         )
     saved = replica.state.saved
@@ -131,20 +135,20 @@ def _hindrance(
         for peer, state in replica.answers.items()
         if state.saved.size >= saved.size and state.saved != saved
     ]
-    goal = max(state.saved.rounds for state in replica.answers.values())
+    goal = max((state.saved.rounds for state in replica.answers.values()), default=0)
     progress = f"catching up, at {saved.rounds:,} of {max(goal, saved.rounds):,} rounds"
     sources = [election.beats[peer] for peer in ahead if peer in election.beats]
     if sources and not any(beat.sound for beat in sources):
         return ahead, (
-            f"{progress}: the log of {listed(ahead)} is damaged. If this goes no further, stop this station"
-            " and see `oddspan replace-station`"
+            f"{progress}: the log of {' and '.join(ahead)} is damaged. If this goes no further, stop this"
+            " station and see `oddspan replace-station`"
         )
     if not ahead or any(peer in election.linked for peer in ahead):
         return [], progress
     return ahead, f"{progress}: {explained(ahead)}"
 
 
-def _trouble(election: Election, peer: int) -> str:
+def trouble(election: Election, peer: str) -> str:
     beat = election.beats.get(peer)
     if beat is None:
         return "is silent"

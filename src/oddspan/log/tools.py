@@ -2,7 +2,7 @@
 
 import shutil
 import sqlite3
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import closing, contextmanager
 from dataclasses import dataclass
 from itertools import combinations
@@ -26,11 +26,12 @@ from oddspan.log.database import (
 )
 from oddspan.log.decision import Decision, revision_of
 from oddspan.log.disks import Disks
+from oddspan.log.membership import ANOTHER_CLUSTER, Membership
 from oddspan.log.messages import Heartbeat, Offer
 from oddspan.log.order import End, ordered
 from oddspan.log.reader import StoreReader
 from oddspan.log.record import Chain, Identity, LogHead, Note
-from oddspan.log.replica import Role, State
+from oddspan.log.replica import Replica, Role, State
 from oddspan.log.revisions import read_revisions, revision_id
 from oddspan.log.salvage import Ask, Salvage
 from oddspan.log.schema import read_head, set_head
@@ -186,12 +187,31 @@ def next_steps(name: str, survivors: Mapping[str, Heartbeat]) -> str:
 
 
 def _lost(survivors: Mapping[str, Heartbeat]) -> list[str]:
-    return [name for name, beat in survivors.items() if beat.report.state.lost]
+    """One that is left out holds nothing of its own, so it counts only if a voter has lost data too."""
+    lost = [name for name, beat in survivors.items() if beat.report.state.lost]
+    return lost if _witnesses(survivors).intersection(lost) else []
+
+
+def _longest(states: Iterable[State]) -> State:
+    return max(states, key=lambda each: each.saved.size, default=State())
+
+
+def _witnesses(survivors: Mapping[str, Heartbeat]) -> frozenset[str]:
+    states = {name: beat.report.state for name, beat in survivors.items()}
+    founders = next((beat.identity.stations for beat in survivors.values() if beat.identity), tuple(states))
+    replica = Replica("", founders, _longest(states.values()), 0)
+    replica.answers = states
+    return replica.witnesses
+
+
+def is_enough(name: str, survivors: Mapping[str, Heartbeat]) -> bool:
+    """Whether these hold all that is saved, so that no other station need answer to replace that one."""
+    return bool(survivors) and not _lost(survivors) and _witnesses(survivors) <= {name, *survivors}
 
 
 def prepare_replacement(
     folder: Path,
-    stations: Sequence[str],
+    name: str,
     survivors: Mapping[str, Heartbeat],
     accept_loss: bool,
     ask: Ask | None = None,
@@ -210,18 +230,23 @@ def prepare_replacement(
             ) from None
         if not state.lost:
             raise UserError(f"{folder} holds a station's own log: start that station, or use an empty folder")
-        for name, beat in survivors.items():
+        for other, beat in survivors.items():
             if beat.stalled and beat.identity is None:
                 raise UserError(
-                    f"{name} cannot use its store, which may hold saved rounds: see to its disk first"
+                    f"{other} cannot use its store, which may hold saved rounds: see to its disk first"
                 )
         logs = {str(folder): own} | {name: beat.identity for name, beat in survivors.items()}
-        identity = _agreed(logs, stations)
+        identity = _agreed(logs)
+        latest = _longest([state, *(beat.report.state for beat in survivors.values())])
+        if {*(members := (latest.members or Membership(identity.stations)).stations)}.isdisjoint(
+            (name, *survivors)
+        ):
+            raise UserError(f"this is {ANOTHER_CLUSTER} {', '.join(members)}")
         disks = _merged({str(folder): store.disks()} | {name: beat.disks for name, beat in survivors.items()})
         states = {name: (beat.disks, beat.report.state) for name, beat in survivors.items()}
-        for name, held in ({str(folder): (store.disks(), state)} | states).items():
+        for other, held in ({str(folder): (store.disks(), state)} | states).items():
             if disks.gave_up(*held):
-                raise UserError(f"{name} holds rounds whose loss was accepted earlier: empty its folder")
+                raise UserError(f"{other} holds rounds whose loss was accepted earlier: empty its folder")
         lost = _lost(survivors)
         found = [f"{name} has lost data too" for name in lost]
         if found and not accept_loss:
@@ -237,13 +262,35 @@ def prepare_replacement(
             salvage = Salvage(store, identity, state, tips, ask)
             found += _salvaged(salvage, store, accept_loss)
             state = salvage.state
-        (name,) = set(stations).difference(survivors)
         kept = max(each.size for each in (state.saved, *tips.values())) if lost else None
         disks = disks.replacing(name, *lost, kept=kept).adopted_by(name).claimed_by(name, 0)
         disks = disks.sparing({each: survivors[each].report.start for each in lost})
         state, unfinished = structs.replace(state, lost=not lost), False if store.unfinished() else None
         store.write(Write(identity, state, disks=disks, unfinished=unfinished))
         return found
+
+
+def promote(
+    folder: Path, name: str, stations: Sequence[str], confirm: Callable[[int, tuple[str, ...]], None]
+) -> None:
+    """Makes a copy or a backup the log of these stations, whose other folders are empty.
+
+    All that the former stations saved beyond it is given up, and their disks are never heard again.
+    `confirm` is told its rounds and those stations first.
+    """
+    if faults := verify(folder, unsaved=False).faults:
+        raise UserError(f"{folder} is damaged, so nothing was changed: {faults[0]}")
+    with _refusing(f"cannot promote {folder}"), closing(Store(folder)) as store:
+        identity, state = store.open()
+        assert identity is not None
+        former = (state.members or Membership(identity.stations)).stations
+        confirm(state.saved.rounds, former)
+        disks = store.disks().replacing(*{*former, *stations}, kept=state.saved.size)
+        # Two empty voters would not catch up, so a third station is taken in afterwards.
+        others = [other for other in stations if other != name]
+        note = Membership(tuple(stations), "".join(others[1:])).note(state.saved)
+        promoted = State(max(state.term, 1), state.saved).after([note])
+        store.write(Write(identity, promoted, [note], disks=disks.adopted_by(name).claimed_by(name, 0)))
 
 
 def _salvaged(salvage: Salvage, store: Store, accept_loss: bool) -> list[str]:
@@ -283,7 +330,7 @@ def _has_its_revisions(store: Store, saved: LogHead) -> bool:
     return max(revisions, 1) >= max(needed, default=0) and not store.has_note(revision_id(revisions + 1))
 
 
-def _agreed(logs: Mapping[str, Identity | None], stations: Sequence[str]) -> Identity:
+def _agreed(logs: Mapping[str, Identity | None]) -> Identity:
     known = list({identity for identity in logs.values() if identity is not None})
     if not known:
         raise UserError(
@@ -292,8 +339,6 @@ def _agreed(logs: Mapping[str, Identity | None], stations: Sequence[str]) -> Ide
     if len(known) > 1:
         held = "; ".join(f"{name} holds {identity.title}" for name, identity in logs.items() if identity)
         raise UserError(f"these logs were initialised apart: {held}. Empty the folder of the wrong one")
-    if fault := known[0].mismatch(None, stations):
-        raise UserError(f"the cluster {fault}")
     return known[0]
 
 

@@ -110,8 +110,8 @@ class Transfer:
             self._mended_s = float("-inf")
 
     def requests(
-        self, saved: LogHead, beats: dict[int, Heartbeat], now_s: float
-    ) -> Iterator[tuple[int, Message]]:
+        self, saved: LogHead, beats: dict[str, Heartbeat], now_s: float
+    ) -> Iterator[tuple[str, Message]]:
         # Sound copies come first, and of those the followers', to leave the leader to its saving.
         hearing = (peer for peer, beat in beats.items() if beat.hears)
         peers = sorted(

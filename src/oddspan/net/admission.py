@@ -27,8 +27,7 @@ _MAGIC: Final = b"oddspan:"
 
 class Admission:
     def __init__(self, cluster: Cluster, name: str, site: object) -> None:
-        self._cluster, self._name = cluster, name
-        self._agreement = cluster.agreement(site)
+        self.cluster, self._name, self._site = cluster, name, site
         self._folder = Path(cluster.keys, name)
         self.revoked = revoked_keys(self._folder)
         self._firmware = b""
@@ -42,21 +41,25 @@ class Admission:
         if serial in self.revoked:
             return "has a key that is revoked"
         # A gateway's key is leave enough, so one can be added while the stations run.
-        is_known = peer in self._cluster.members or role_of(peer) == self._cluster.peer_role == "gateway"
+        is_known = peer in self.cluster.members or role_of(peer) == self.cluster.peer_role == "gateway"
         return None if is_known and peer != self._name else f"is no peer of {self._name} in the cluster file"
 
-    def greeting(self, peer: str) -> bytes:
+    def greeting(self, peer: str, is_current: bool = True) -> bytes:
         """Hosts pass radio frames to each other, so two of them need the same firmware."""
         firmware = self._firmware if role_of(peer) == "host" else b""
-        return _MAGIC + PROTOCOL_VERSION.to_bytes(2) + self._agreement + firmware
+        return _MAGIC + PROTOCOL_VERSION.to_bytes(2) + self._agreement(is_current) + firmware
 
-    def disagreement(self, peer: str, greeting: bytes) -> str | None:
-        own, head = self.greeting(peer), len(_MAGIC) + 2
+    def _agreement(self, is_current: bool) -> bytes:
+        """A peer `is_current` if its TLS handshake shows that its cluster file may list other stations."""
+        return self.cluster.agreement(self._site, () if is_current else self.cluster.station_names)
+
+    def disagreement(self, peer: str, greeting: bytes, is_current: bool = True) -> str | None:
+        own, head = self.greeting(peer, is_current), len(_MAGIC) + 2
         if not greeting.startswith(_MAGIC):
             return "runs oddspan 0.3.0 or earlier: upgrade it"
         if abs((version := int.from_bytes(greeting[len(_MAGIC) : head])) - PROTOCOL_VERSION) > 1:
             return f"has protocol {version}, not {PROTOCOL_VERSION}: upgrade one release at a time"
-        if not greeting[head:].startswith(self._agreement):
+        if not greeting[head:].startswith(self._agreement(is_current)):
             return "has another length of round, or another cluster file"
         return None if greeting[head:] == own[head:] else "simulates the firmware of another release"
 

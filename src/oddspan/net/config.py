@@ -1,12 +1,14 @@
 """The cluster file: which processes there are, where they listen, and what they play.
 
 Every process of a cluster reads the same file. Relative paths in it start at the file's own folder.
+A running process follows edits of the stations and the copies.
 """
 
 import hashlib
 import ipaddress
 import re
 import socket
+from collections.abc import Callable, Sequence
 from functools import cached_property
 from pathlib import Path
 from typing import Annotated, Final, Literal, NamedTuple
@@ -21,6 +23,7 @@ from oddspan.settings.limits import MAX_ROUNDS
 Role = Literal["station", "host", "gateway"]
 
 MAX_HOSTS: Final = 10_000
+MAX_COPIES: Final = 3
 MAX_SPEED: Final = 10_000
 _HOST_PREFIX: Final = "host-"
 _GATEWAY_PREFIX: Final = "gateway_"
@@ -172,6 +175,12 @@ class Cluster(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=Tru
     """With that answer, the later times that a misdated file has played are forgotten."""
     placed: str = ""
     """Not used. It is in the data folders that 0.3.0's `up` wrote."""
+    copies: Annotated[tuple[Station, ...], Meta(max_length=MAX_COPIES)] = ()
+    """Each follows the log and serves it, but never votes, and has no gateways."""
+    leave_out_seconds: Annotated[float, Meta(ge=5, le=10**9)] = 60.0
+    """How long one of three stations is away before the two others go on as a pair."""
+    file: str = ""
+    """Set by `load_cluster`."""
 
     @cached_property
     def host_addresses(self) -> list[Address]:
@@ -179,8 +188,8 @@ class Cluster(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=Tru
 
     @cached_property
     def addresses(self) -> dict[str, Address]:
-        """Every process that listens, by name: the stations, then the hosts."""
-        stations = {station.name: Address.parse(station.address) for station in self.stations}
+        """Every process that listens, by name: the stations, the copies, then the hosts."""
+        stations = {station.name: Address.parse(station.address) for station in self.keepers}
         return stations | {host_name(index): address for index, address in enumerate(self.host_addresses)}
 
     @property
@@ -198,7 +207,7 @@ class Cluster(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=Tru
     @cached_property
     def names(self) -> list[str]:
         """Of every process."""
-        return [*self.station_names, *self.peer_names]
+        return [*self.station_names, *self.copy_names, *self.peer_names]
 
     @cached_property
     def members(self) -> frozenset[str]:
@@ -208,40 +217,59 @@ class Cluster(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=Tru
     def station_names(self) -> list[str]:
         return [station.name for station in self.stations]
 
+    @property
+    def copy_names(self) -> list[str]:
+        return [copy.name for copy in self.copies]
+
+    @property
+    def keepers(self) -> tuple[Station, ...]:
+        """All that keep the log: the stations, then the copies."""
+        return *self.stations, *self.copies
+
     def station(self, name: str) -> Station:
-        for station in self.stations:
+        """Or a copy."""
+        for station in self.keepers:
             if station.name == name:
                 return station
-        raise UserError(f"the cluster has no station {name!r}, only {', '.join(self.station_names)}")
+        raise UserError(
+            f"the cluster has no station {name!r}, only {', '.join(each.name for each in self.keepers)}"
+        )
 
     def with_http(self, name: str, http: str | None) -> "Cluster":
         """The same, but for where one station listens for operators."""
         old = self.station(name)
         new = structs.replace(old, http=http or old.http)
-        return structs.replace(self, stations=tuple(new if each is old else each for each in self.stations))
+        return self.with_each(lambda each: new if each is old else each)
+
+    def with_each(self, change: Callable[[Station], Station]) -> "Cluster":
+        return structs.replace(
+            self, stations=(*map(change, self.stations),), copies=(*map(change, self.copies),)
+        )
 
     @property
     def needs_token(self) -> bool:
         """Whether any station can be reached from another machine, directly or through a proxy."""
-        return any(each.url or not Address.parse(each.http).loopback for each in self.stations)
+        return any(each.url or not Address.parse(each.http).loopback for each in self.keepers)
 
     def folder(self, name: str) -> Path:
         return Path(self.data, name)
 
-    def agreement(self, site: object) -> bytes:
+    def agreement(self, site: object, stations: Sequence[str] = ()) -> bytes:
         """A digest of all that two processes must have in common to work together.
 
-        `site` is what no revision changes: the slots of a round.
+        `site` is what no revision changes: the slots of a round. Protocol 2 needs the same `stations` too.
         """
-        shared = (site, self.station_names, len(self.host_addresses), self.hosts.cut_across)
+        shared = (site, stations, len(self.host_addresses), self.hosts.cut_across)
         played = (self.seed, self.protocol, self.lockstep, float(self.speed))
         return hashlib.sha256(msgspec.msgpack.encode((shared, played))).digest()
 
 
-def load_cluster(path: Path, *, site: Path | None = None, keys: Path | None = None) -> Cluster:
+def load_cluster(
+    path: Path, *, site: Path | None = None, keys: Path | None = None, text: bytes | None = None
+) -> Cluster:
     """Read and check a cluster file, and make its paths absolute. `site` and `keys` overrule the file's."""
     try:
-        cluster = msgspec.toml.decode(path.read_bytes(), type=Cluster)
+        cluster = msgspec.toml.decode(path.read_bytes() if text is None else text, type=Cluster)
         check_cluster(cluster)
     except OSError as error:
         raise UserError(f"{path}: {error.strerror}") from None
@@ -252,19 +280,20 @@ def load_cluster(path: Path, *, site: Path | None = None, keys: Path | None = No
         return None if text is None else str(path.absolute().parent / text)
 
     return structs.replace(
-        cluster,
+        cluster.with_each(
+            lambda s: structs.replace(
+                s, certificate=located(s.certificate), private_key=located(s.private_key)
+            )
+        ),
+        file=str(path.absolute()),
         site=str(site.absolute()) if site else located(cluster.site),
         keys=str(keys.absolute()) if keys else located(cluster.keys),
         data=located(cluster.data),
-        stations=tuple(
-            structs.replace(s, certificate=located(s.certificate), private_key=located(s.private_key))
-            for s in cluster.stations
-        ),
     )
 
 
 def check_cluster(cluster: Cluster) -> None:
-    if len(set(cluster.station_names)) < len(cluster.stations):
+    if len({each.name for each in cluster.keepers}) < len(cluster.keepers):
         raise UserError("two stations have the same name")
     if bool(cluster.gateways) == bool(cluster.hosts.addresses):
         raise UserError("a cluster needs either [hosts], which simulate the mesh, or a number of `gateways`")
@@ -276,7 +305,7 @@ def check_cluster(cluster: Cluster) -> None:
     for name, address in cluster.addresses.items():
         if owners.setdefault(address, name) != name:
             raise UserError(f"{owners[address]} and {name} both have the address {address}")
-    for station in cluster.stations:
+    for station in cluster.keepers:
         Address.parse(station.http)
         if (station.certificate is None) != (station.private_key is None):
             raise UserError(f"station {station.name} needs both `certificate` and `private_key`, or neither")

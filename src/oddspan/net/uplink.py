@@ -58,7 +58,7 @@ class Uplink:
     def send(self, report: GatewayToStation, stations: Sequence[str] = ()) -> None:
         """To these stations, or else to all, from either thread."""
         self.running = report.running
-        _soon(self._loop, self._endpoint.send_all, stations or self._cluster.station_names, report)
+        _soon(self._loop, self._endpoint.send_all, stations or self._endpoint.stations, report)
 
     async def _live(self) -> None:
         """Failures go to the caller's loop. A program must not live on without a connection or its beat."""
@@ -80,8 +80,7 @@ class Uplink:
         except Exception as error:
             return self._opened.set_exception(error)
         self._opened.set_result(None)
-        for station in self._cluster.station_names:
-            self._endpoint.dial(station)
+        self._endpoint.dial_stations()
         while not (self._closing.is_set() or self._caller.is_closed()):
             beats = beats_of(self._cluster, peer_index(self._name))
             try:

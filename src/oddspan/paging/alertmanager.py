@@ -43,6 +43,7 @@ LASTING: Final = timedelta(days=7)
 """An alert that expired while the stations were down would be announced as resolved."""
 RENEWAL: Final = timedelta(hours=1)
 NOT_SAVING: Final = "OddspanNotSaving"
+DISK_FILLING: Final = "OddspanDiskFilling"
 LOST: Final = "Lost: the log has no such alarm, as after a restore. Nobody has acknowledged it"
 _ALERTS: Final = "/api/v2/alerts"
 _AT_ONCE: Final = 500
@@ -125,6 +126,7 @@ class Alertmanager:
         self._ran_s, watching = time.monotonic(), background(self._watch_for_pauses())
         try:
             await self._greet()
+            await self._warn_of_disk()
             await (
                 self._reconcile if self._pager.is_paired and not self._pager.indexer.behind else self._add
             )()
@@ -159,6 +161,15 @@ class Alertmanager:
     @property
     def _cluster(self) -> dict[str, str]:
         return {"site": self._pager.backend.site.name, "log": self._pager.watch.status.log or "none"}
+
+    async def _warn_of_disk(self) -> None:
+        """Each station speaks for its own, so the alert can end by not being renewed."""
+        status = self._pager.watch.status
+        if status.disk and status.disk.is_low:
+            labels = {"alertname": DISK_FILLING, **self._cluster, "station": status.name}
+            told = {"summary": f"Station {status.name}: {status.disk.warning}", "dashboard": self._dashboard}
+            alert = Alert(labels, told, self._now, self._now + RENEWAL)
+            await self._receiver.post(msgspec.json.encode([alert]), _ALERTS)
 
     async def _add(self) -> None:
         """Sends what it knows of and has not sent. A part that it cannot work out holds up no other."""

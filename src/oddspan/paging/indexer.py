@@ -263,8 +263,9 @@ class AlarmIndexer:
 
     @property
     def _wanted(self) -> bool:
-        """A station that has not caught up needs its saved alarms only for its pending rounds, or to page."""
-        return self._watch.serving or self._watch.status.pending > 0 or self.needed
+        """A station that has not caught up needs its saved alarms only if it is slow to, or to page."""
+        status = self._watch.status
+        return self._watch.serving or status.stale or status.pending > 0 or self.needed
 
     async def _follow(self) -> None:
         while not self._wanted:

@@ -60,7 +60,7 @@ class Pager:
         views: AlarmViews,
     ) -> None:
         self.backend, self.watch, self.indexer, self.views = backend, watch, alarms, views
-        self.stations = sorted({*options.stations, watch.status.name})
+        self._urls = options.stations
         self._unsaved = unsaved
         self._recent = RecentAlarms(backend, views)
         self._early = EarlyPages(options.folder)
@@ -72,6 +72,10 @@ class Pager:
         """How many were saved when its alarms were last abreast of the log, or when it first had a log."""
         self._untold: dict[str, str] = {}
         """The cause in the last `_UntoldStandstill`, by its id."""
+
+    @property
+    def stations(self) -> list[str]:
+        return sorted({*self._urls, self.watch.status.name})
 
     @property
     def is_paired(self) -> bool:

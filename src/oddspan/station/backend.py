@@ -2,6 +2,7 @@
 
 import asyncio
 import hashlib
+import logging
 import time
 from collections.abc import Callable, Sequence
 from datetime import UTC, datetime, timedelta
@@ -17,6 +18,7 @@ from oddspan.api.holdings import Holding
 from oddspan.api.models import Part, Status
 from oddspan.api.revocations import Revocations
 from oddspan.log.decision import Decision, time_of
+from oddspan.log.membership import Membership
 from oddspan.log.notes import OPENING
 from oddspan.log.record import Note, RoundRecord
 from oddspan.net.config import Address, Cluster
@@ -30,18 +32,21 @@ from oddspan.station.deposit_exchange import DepositExchange
 from oddspan.station.peer_clocks import PeerClocks
 from oddspan.station.port_thread import PortThread
 from oddspan.station.replica_thread import HUNG_S, ReplicaThread
+from oddspan.station.space import SpaceWatch
+
+log = logging.getLogger(__name__)
 
 MOST_TROUBLES: Final = 3
 
 
-def web_options(cluster: Cluster, name: str, folder: Path) -> WebOptions:
+def web_options(cluster: Cluster, name: str, folder: Path, urls: dict[str, str]) -> WebOptions:
     station = cluster.station(name)
     http = Address.parse(station.http)
     return WebOptions(
         folder,
         http.machine,
         http.port,
-        {each.name: each.public_url for each in cluster.stations},
+        urls,
         token_for(cluster, name),
         not cluster.needs_token,
         Path(station.certificate) if station.certificate else None,
@@ -78,9 +83,10 @@ class StationBackend:
         troubles: Callable[[], list[str]] = list,
         clocks: PeerClocks | None = None,
         deposit_exchange: DepositExchange | None = None,
+        space: SpaceWatch | None = None,
     ) -> None:
         """`troubles` is the endpoint's."""
-        self._troubles = troubles
+        self._troubles, self._space = troubles, space or SpaceWatch()
         self._deposit_exchange = deposit_exchange or DepositExchange(())
         self._clocks = clocks or PeerClocks(())
         self._clocks.shown_error_s = lambda: port_thread.clock_error_s()
@@ -122,6 +128,11 @@ class StationBackend:
         if len(troubles := self._troubles()) > MOST_TROUBLES:
             troubles[MOST_TROUBLES:] = [f"{len(troubles) - MOST_TROUBLES:,} more peers are refused"]
         of_feed = fed.warning if (fed := self._port_thread.port_server.intake.fed) else None
+        members, disk = status.members or Membership(()), self._space.space
+        if members.left_out:
+            troubles.append(f"{members.left_out} is left out, so saving needs both other stations")
+        if disk and disk.is_low:
+            troubles.append(disk.warning)
         return Status(
             name=status.name,
             leader=status.leader,
@@ -139,6 +150,10 @@ class StationBackend:
             warning="; ".join(filter(None, (self._pair.revisions.warning, of_feed, *troubles))) or None,
             stalls={part: cause for part, cause in stalls.items() if cause},
             undeclared=tuple(fed.undeclared) if fed else (),
+            stale=status.stale,
+            stations=members.stations,
+            left_out=members.left_out or None,
+            disk=disk,
         )
 
     def set_wanted(self, wanted: Wanted) -> None:
@@ -236,6 +251,12 @@ class StationBackend:
         bound = self._replica_node.most_saved()
         self._pair.wake()
         return await asyncio.wrap_future(bound)
+
+    async def go_on_without(self, gone: str) -> None:
+        given = self._replica_node.go_on_without(gone)
+        self._pair.wake()
+        await asyncio.wrap_future(given)
+        log.warning("an operator vouches for the disks of the stations that are left without %s", gone)
 
     def last_loss(self) -> int | None:
         status = self._replica_node.status

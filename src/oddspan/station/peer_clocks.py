@@ -43,7 +43,7 @@ class PeerClocks:
         if sample.wall_s is None:
             ended = self.revocations.news_for(sample.users)
             self._send(peer, ClockSample(sample.asked_s, time.time() - self.shown_error_s(), ended=ended))
-        elif time.monotonic() - sample.asked_s < ASK_S:
+        elif peer in self._peers and time.monotonic() - sample.asked_s < ASK_S:
             self._answers[peer] = sample.asked_s, sample.wall_s
 
     def error_s(self) -> float:

@@ -14,6 +14,7 @@ from oddspan.api.backend import Wanted
 from oddspan.api.holdings import Holding
 from oddspan.errors import DecodeError
 from oddspan.log.decision import Decision
+from oddspan.log.membership import SEATS
 from oddspan.net.config import Cluster
 from oddspan.protocol.hostlink import HostToStation, StationToHost
 from oddspan.protocol.messages import LEAD_ROUNDS, REPORT_S, GatewayToStation, StationToGateway, Words
@@ -121,7 +122,7 @@ class PortServer:
         if not self._turns:
             self.clock.lead(term, next_round, self.log_view)
             self.config.conducts = term is not None
-            self.config.stands_in = term is not None and term < len(self._cluster.stations)
+            self.config.stands_in = term is not None and term < SEATS
             self._tell_all()
 
     def follow_log(self, saved: int, next_round: int, unsure: bool) -> None:

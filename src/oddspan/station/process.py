@@ -31,6 +31,7 @@ from oddspan.site.model import Site
 from oddspan.station.deposit_exchange import DepositExchange
 from oddspan.station.peer_clocks import PeerClocks
 from oddspan.station.replica_thread import LogExchanged, ReplicaThread
+from oddspan.station.space import SpaceWatch
 
 log = logging.getLogger(__name__)
 
@@ -72,10 +73,17 @@ async def _live(cluster: Cluster, name: str, folder: Path, listen: Address | Non
 
 
 async def _serve(cluster: Cluster, name: str, folder: Path, listen: Address | None, site: Site) -> None:
-    names = cluster.station_names
-    pair = ReplicaThread(cluster, name, folder, site)
-    others = [each for each in names if each != name]
+    pair, space = ReplicaThread(cluster, name, folder, site), SpaceWatch()
+    others, urls = list[str](), dict[str, str]()
     clocks, deposit_exchange = PeerClocks(others), DepositExchange(others)
+
+    def follow(edited: Cluster) -> None:
+        pair.replica_node.set_stations(edited.station_names, edited.copy_names)
+        others[:] = [each for each in edited.station_names if each != name]
+        urls.clear()
+        urls.update({each.name: each.public_url for each in (*edited.keepers, cluster.station(name))})
+
+    follow(cluster)
 
     def from_station(peer: str, message: object) -> None:
         if isinstance(message, ClockSample):
@@ -97,20 +105,21 @@ async def _serve(cluster: Cluster, name: str, folder: Path, listen: Address | No
     }
     parts: list[Callable[[Endpoint], Coroutine[Any, Any, None]]] = [pair.run, clocks.run]
     # In lockstep the other stations only keep the log, and the rest would be most of their cost.
-    if name == names[0] or not cluster.lockstep:
+    if name == cluster.station_names[0] or not cluster.lockstep:
         from oddspan.station.backend import StationBackend, note_downloads, note_start, web_options
         from oddspan.station.port_thread import PortThread
         from oddspan.station.services import run_services
 
-        port_server, options = PortThread(cluster, site, pair), web_options(cluster, name, folder)
+        port_server, options = PortThread(cluster, site, pair), web_options(cluster, name, folder, urls)
         handlers[cluster.peer_role], deposit_exchange.own = (
             port_server.handler,
             lambda mesh: port_server.port_server.holding(mesh),
         )
         parts += [
             port_server.run,
+            lambda endpoint: space.run(folder, lambda: pair.replica_node.status.rounds * site.round_seconds),
             lambda endpoint: run_services(
-                StationBackend(pair, port_server, endpoint.troubles, clocks, deposit_exchange), options
+                StationBackend(pair, port_server, endpoint.troubles, clocks, deposit_exchange, space), options
             ),
         ]
         note_start(pair, name, bool(cluster.webhook))
@@ -124,8 +133,7 @@ async def _serve(cluster: Cluster, name: str, folder: Path, listen: Address | No
     with closing(pair.replica_node):
         try:
             await endpoint.listen(listen)
-            for peer in names[names.index(name) + 1 :]:
-                endpoint.dial(peer)
+            endpoint.dial_stations(follow)
             await together(*(part(endpoint) for part in parts))
         finally:
             await endpoint.close()

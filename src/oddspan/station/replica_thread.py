@@ -46,6 +46,8 @@ class ReplicaThread(Worker):
             name,
             cluster.station_names,
             site=site.fingerprint,
+            copies=cluster.copy_names,
+            leave_out_s=cluster.leave_out_seconds,
             calendar=calendar,
         )
         self.revisions = Revisions(self.replica_node, site, cluster)

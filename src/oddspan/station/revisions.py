@@ -14,6 +14,7 @@ from oddspan.api.backend import Conflict, Unavailable
 from oddspan.errors import LastingError, UserError
 from oddspan.log.database import StoreError
 from oddspan.log.node import ReplicaNode
+from oddspan.log.record import ANOTHER_SITE
 from oddspan.log.revisions import notes_of, read_revisions
 from oddspan.net.config import Cluster
 from oddspan.site.files import SiteFiles
@@ -111,8 +112,8 @@ class Revisions:
     def _next(self, history: History, horizon: int, folder_as: int | None) -> SiteRevision | None:
         local, identity = history.local, self._node.status.identity
         if not self.saved:
-            if identity and (fault := identity.mismatch(local.fingerprint, identity.stations)):
-                raise LastingError(f"{self._node.reader.path.parent} {fault}")
+            if identity and identity.site != local.fingerprint:
+                raise LastingError(f"{self._node.reader.path.parent} {ANOTHER_SITE}")
             return history.revisions[0]
         if self.saved <= (folder_as or 0):
             self._require_playable()

@@ -51,7 +51,9 @@ async def admit(station: WebService, request: Request) -> Admitted:
     """Raises HTTPException, or what `Users.current` does."""
     path, is_reading, token = request.scope["path"], request.method in READING, _token(request)
     needed: Role = "viewer" if is_reading else "operator"
-    if path.startswith("/api/users") or (path.startswith("/api/revisions") and not is_reading):
+    if path.startswith(("/api/users", "/api/stations")) or (
+        path.startswith("/api/revisions") and not is_reading
+    ):
         needed = "administrator"
     change = change_of(token)
     known = await station.users.last_known() if change is not None or needed != "viewer" else Accounts()

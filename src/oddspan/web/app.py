@@ -28,12 +28,13 @@ from oddspan.web import (
     routes_revisions,
     routes_rounds,
     routes_site,
+    routes_stations,
     routes_trends,
     routes_users,
     routes_works,
 )
 from oddspan.web.allowance import Allowance
-from oddspan.web.guard import Guard, origins
+from oddspan.web.guard import Guard, StationOrigins
 from oddspan.web.mistakes import in_words
 from oddspan.web.parameters import require_known_parameters
 from oddspan.web.service import WebService, answer, mark_if_stale, unavailable
@@ -83,6 +84,7 @@ def create_app(backend: Backend, options: WebOptions, alerting: Alerting) -> Fas
         routes_works,
         routes_users,
         routes_site,
+        routes_stations,
         routes_mesh,
     )
     for part in parts:
@@ -108,7 +110,7 @@ def create_app(backend: Backend, options: WebOptions, alerting: Alerting) -> Fas
     async def invalid(_: Request, error: RequestValidationError) -> Response:
         return answer(Problem(in_words(error.errors())), 422)
 
-    stations = origins(options.stations.values())
+    stations = StationOrigins(options.stations)
     app.add_middleware(Allowance, routes=[route for part in parts for route in part.router.routes])
     app.add_middleware(Leaving)
     app.add_middleware(Guard, stations=stations, station=service)

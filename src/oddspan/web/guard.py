@@ -6,9 +6,12 @@ browser. Such a page can reach loopback in two ways. It can send a cross-site re
 origin; or it can point its own domain at 127.0.0.1, which shows in the Host header. Both are refused.
 """
 
+import logging
 import re
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping, Sequence
+from functools import cache
+from typing import Any
 
 import httpx
 from starlette.datastructures import MutableHeaders
@@ -25,6 +28,8 @@ from oddspan.net.outbound import is_loopback
 from oddspan.web.access import READING, admit, admitted
 from oddspan.web.rendered import NOT_CAUGHT_UP, RETRY
 from oddspan.web.service import WebService, is_event_source, unavailable
+
+log = logging.getLogger(__name__)
 
 MAX_BODY_BYTES = 64 * 1024
 LARGER_BODIES = {
@@ -54,21 +59,47 @@ def origins(urls: Iterable[str]) -> list[str]:
     return sorted(found)
 
 
+class StationOrigins(Sequence[str]):
+    """Of the stations' URLs as they are now, as the cluster file may be edited."""
+
+    def __init__(self, urls: Mapping[str, str]) -> None:
+        self._urls, self._read, self._found = urls, dict(urls), origins(urls.values())
+
+    def __len__(self) -> int:
+        return len(self._now())
+
+    def __getitem__(self, index: Any) -> Any:
+        return self._now()[index]
+
+    def _now(self) -> list[str]:
+        if self._read != self._urls:
+            self._read = dict(self._urls)
+            try:
+                self._found = origins(self._read.values())
+            except UserError as error:
+                log.error("%s; a dashboard cannot move to a station that was added", error)
+        return self._found
+
+
+@cache
 def _as_source(origin: str) -> str:
     """A content security policy cannot name an IPv6 address, or a host with an underscore."""
     return re.sub(r"(?<=//)(\[.*\]|[^:]*[^a-z0-9.:-][^:]*)", "*", origin)
 
 
 class Guard:
-    def __init__(self, app: ASGIApp, stations: list[str], station: WebService) -> None:
+    def __init__(self, app: ASGIApp, stations: StationOrigins, station: WebService) -> None:
         self._app = app
         self._stations = stations
         self._station = station
         self._held_bytes = 0
-        self._headers = {
+
+    @property
+    def _headers(self) -> dict[str, str]:
+        return {
             "Content-Security-Policy": (
                 "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self' data:; "
-                f"connect-src 'self' {' '.join(map(_as_source, stations))}; "
+                f"connect-src 'self' {' '.join(map(_as_source, self._stations))}; "
                 "base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
             ),
             "X-Content-Type-Options": "nosniff",

@@ -59,6 +59,12 @@ async def exposition(station: WebService) -> bytes:
     stalled = {part: part in status.stalls for part in get_args(Part)}
     scrape.gauges("stalled", "1 for each part of this station that is stuck or damaged", "part", stalled)
     scrape.gauge("leader", "1 if this station leads", status.leader == status.name)
+    voters = len(status.stations) - bool(status.left_out)
+    scrape.gauge("voters", "Stations that vote. With two, saving needs both", voters or None)
+    if disk := status.disk:
+        scrape.gauge("disk_free_bytes", "Free space on the disk of this station's folder", disk.free_bytes)
+        scrape.gauge("disk_full_seconds", "Until that is full, at its present growth", disk.days * 86_400)
+        scrape.gauge("disk_low", "1 from four weeks before that", disk.is_low)
     scrape.gauge("term", "The leader's term", status.term)
     scrape.gauge("last_saved_round", "The last saved round's number", status.last_saved)
     scrape.gauge("pending_rounds", "Rounds decided but not saved", status.pending)
@@ -79,6 +85,7 @@ async def exposition(station: WebService) -> bytes:
             (body,) = await station.round_views.page(status.last_saved, 1)
             _add_round(scrape, msgspec.json.decode(whole(body), type=RoundView))
     with suppress(Unavailable):
+        station.require_serving()  # No figure can be marked as stale.
         scrape.gauges("alarms", "Alarms by state", "state", await station.ask(AlarmIndex.counts))
         excused = await station.ask(lambda index: index.tracker.excused(index.site))
         scrape.gauge(

@@ -101,5 +101,5 @@ async def revise(station: Station, request: Proposal) -> Response:
 
 
 async def _history(station: WebService) -> History:
-    station.require_serving()
+    station.require_readable()
     return await asyncio.to_thread(station.backend.history)

@@ -95,7 +95,7 @@ async def late_values(station: Station, after: AfterLate = -1, limit: Limit = 10
 async def _late_page(
     station: WebService, after: int, limit: int, view: Callable[[int, Note], Body]
 ) -> Response:
-    station.require_serving()
+    station.require_readable()
     if station.backend.status().late <= after + 1:
         await station.catch_up()
     numbers = range(after + 1, station.backend.status().late)[: min(limit, MAX_PAGE)]

@@ -121,14 +121,23 @@ class WebService:
             reason = self.watch.status.reason
             raise Unavailable("this station has not caught up" + (f": {reason}" if reason else ""))
 
+    def require_readable(self) -> None:
+        """A request that only reads may have what a station has saved before it has caught up, as stale."""
+        self.watch.refresh()
+        if self.watch.status.stale and _only_reading.get():
+            _state.get()[STALE] = True
+        else:
+            self.require_serving()
+
     async def catch_up(self, rounds: float = math.inf) -> None:
         """Waits until it has the first `rounds` rounds, or else every round and note that is saved anywhere.
 
         Call this before denying anything: a paused or cut-off station serves without knowing that it lags.
         """
-        self.require_serving()
+        self.require_readable()
         if rounds <= self.watch.rounds:
             return
+        self.require_serving()
         try:
             async with out_of_turn(), asyncio.timeout(CATCH_UP_S):
                 rounds = min(rounds, await self.backend.most_saved())
@@ -140,7 +149,7 @@ class WebService:
 
     async def up_to_date(self, read: Callable[[], Awaitable[list[T]]]) -> list[T]:
         """A page that is empty only if no station has more."""
-        self.require_serving()
+        self.require_readable()
         if page := await read():
             return page
         await self.catch_up()
@@ -179,7 +188,7 @@ class WebService:
 
     async def ask(self, question: Callable[[AlarmIndex], T]) -> T:
         """A station that cannot save gives the alarms as far as they are saved, and marks that as stale."""
-        self.require_serving()
+        self.require_readable()
         records, state = self.watch.rounds + self.watch.status.notes, _state.get({})
         settled, found = await self.alerting.indexer.ask(
             lambda index: (index.settled, question(index)), yielding=_only_reading.get()

@@ -22,8 +22,7 @@ async def announced(cluster: Cluster, index: int, prepare: Callable[[], T]) -> T
     deaf = Handler(StationToHost, lambda station, reply: None)
     endpoint = Endpoint(cluster, host_name(index), round_slots, {"station": deaf})
     try:
-        for station in cluster.station_names:
-            endpoint.dial(station)
+        endpoint.dial_stations()
         return await asyncio.to_thread(prepare)
     finally:
         await endpoint.close()

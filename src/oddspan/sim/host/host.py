@@ -45,7 +45,6 @@ class Host(ABC):
 
     def __init__(self, cluster: Cluster, site: Site, index: int) -> None:
         self._cluster, self._site, self._index = cluster, site, index
-        self._stations = cluster.station_names[:1] if cluster.lockstep else cluster.station_names
         self._medians = HostMedians()
         self._staging = Staging(
             cluster.protocol,
@@ -91,8 +90,10 @@ class Host(ABC):
         self._endpoint = Endpoint(self._cluster, name, self._site.round_slots, self._handlers())
         try:
             await self._endpoint.listen(listen)
-            for station in self._stations:
-                self._endpoint.dial(station)
+            if self._cluster.lockstep:
+                self._endpoint.dial(self._endpoint.stations[0])
+            else:
+                self._endpoint.dial_stations()
             for host in self._border.neighbours:
                 if host > self._index:
                     self._endpoint.dial(host_name(host))
@@ -199,7 +200,7 @@ class Host(ABC):
     def _report(self, report: HostToStation) -> None:
         self._reported = report
         medians = self._medians.outbox.due(time.monotonic())
-        self._endpoint.send_all(self._stations, structs.replace(report, medians=medians))
+        self._endpoint.send_all(self._endpoint.stations, structs.replace(report, medians=medians))
 
 
 class LockstepHost(Host):
@@ -221,7 +222,7 @@ class LockstepHost(Host):
 
     async def _play(self) -> None:
         airtime = []
-        peers = [*map(host_name, self._border.neighbours), self._stations[0]]
+        peers = [*map(host_name, self._border.neighbours), self._endpoint.stations[0]]
         while not all(map(self._endpoint.is_up, peers)):
             await self._change()
         self._running = True
@@ -240,7 +241,9 @@ class LockstepHost(Host):
                 await self._change()
         while self._medians.outbox.batches:
             if medians := self._medians.outbox.due(time.monotonic()):
-                self._endpoint.send_all(self._stations, HostToStation(self._medium.now, medians=medians))
+                self._endpoint.send_all(
+                    self._endpoint.stations, HostToStation(self._medium.now, medians=medians)
+                )
             with suppress(TimeoutError):
                 async with asyncio.timeout(REPORT_S):
                     await self._change()

@@ -109,6 +109,8 @@ function wantRoster(revision) {
 
 /** The round that the address names, and the one before it. */
 function chosenRounds(round) {
+  // A station that has not caught up gives no stream.
+  if (round === null && !stream.newest && stations.status?.stale) round = stations.status.last_saved;
   if (round === null) return { view: stream.newest, before: stream.before };
   const saved = round <= (stations.status?.last_saved ?? -1);
   const { value: view, missing } = want("the round", `/api/rounds/${round}/view`, saved);
@@ -252,7 +254,7 @@ function render() {
   if (site && !roster) wantRoster(site.revision);
   const stale = staleness(stations, stream, site);
   const shown = roster ? renderSite(site, chosen, stale) : {};
-  if (roster && stations.status?.serving) becomeReady();
+  if (roster && (stations.status?.serving || stations.status?.stale)) becomeReady();
   showControls(chosen.round, newestRound());
   showStations(stations);
   if (stations.status) showCaller(stations, want("your role", "/api/me", `${token()} ${stations.status.notes}`).value);

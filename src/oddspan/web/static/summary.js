@@ -97,6 +97,7 @@ export function showSummary(site, scene, alarms, { held, stale, works, status, u
 function role({ name, status }) {
   if (!status) return status === null ? "silent" : "…";
   if (!status.serving) return "catching up";
+  if (status.stations?.length > 0 && !status.stations.includes(name)) return "copy";
   if (status.leader === name) return "leader";
   return status.pair.includes(name) ? "pair" : status.pair.length > 0 ? "spare" : "waiting";
 }

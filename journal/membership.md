@@ -1,0 +1,66 @@
+# Membership in a log that does not trust its disks
+
+## The problem
+
+A station that starts must hear from every other, as its disk may be an old copy ([the replica's protocol](replica-protocol.md)). A dead machine takes days to replace,
+and in those days any restart of a survivor stopped the saving. After a power cut that one station did not survive, two sound stations answered 503 even for last week's rounds.
+The names of the stations were part of the log's identity, so two could not grow to three, and there was no copy at another site.
+
+## The options
+
+| option | verdict |
+|---|---|
+| Trust the disk after a start, as Raft does | The explorer loses a saved round in eight events (`VotesBeforeCatchingUp`) |
+| Trust it if the station stopped cleanly | A snapshot of a stopped station says so too, and a power cut does not |
+| Wait for the third, but only for a while | The same loss, later: the third may be the only one that holds the round |
+| A witness that holds no data | It would have to know of every save, so it is a third station. Not built |
+| **Save in the log that the third has no vote** | Chosen. Every later save is on both disks, so each is a full witness for the other |
+
+An old disk needs no special case. It asks the voters that *it* knows of, learns the later notes from them, and then asks the voters that those name.
+
+One mechanism then does the rest. A membership is three seats and the name of one station that is left out. To add a station is to seat it as left out, to remove one is
+to leave it out and empty its seat, and a copy is a station that is never seated.
+
+## What the explorer changed
+
+The rules were written on paper first. The explorer broke two of them in its first minute, and showed that a third was not needed.
+
+1. **A leader led on through a membership that it had only learnt.** b is elected with c's promise, and then learns that it was left out. c is rolled back, and recovers from a alone,
+   so it forgets its promise, and lets b overwrite a saved round. It takes 15 events. The first idea was to accept proposals only from voters, but b may also learn that it was taken in again.
+   So a station that learns of any membership resigns. The leader that saves one itself goes on, and no round is disturbed.
+2. **A station that an operator had called gone still voted.** It was meant only to be spared its answer. If it ran after all, it could save a round with the station that stood in for it, which the third then lacked.
+3. **"Change one voter at a time", from Raft, is not needed.** A planted bug that exchanges two at once was not found in 362,487 states. A note is saved by the two that stay, and whoever else meets it resigns,
+   so there is no moment with two disjoint pairs. The rule was deleted, and the explorer now tries such exchanges too.
+
+Raft's own rule, that any majority of the old voters saves the note, is wrong here: the dropped station may be one of the two, and the new pair then has the log on one disk.
+
+| planted bug | events to the violation |
+|---|---|
+| A station that is left out counts in a pair | 3 |
+| Any two of the old voters save a membership | 3 |
+| A leader leads on through a membership that it learns | 15 |
+| A start asks only the saved voters, not the proposed ones | 11 |
+| A start asks only the proposed voters | 11 |
+| An operator's word outlasts the next membership | 10 |
+| An operator's word covers an empty disk | 7 |
+| The station that is gone still votes | 7 |
+
+## Smaller choices
+
+| question | chosen | lost |
+|---|---|---|
+| How an operator lets two go on | The running stations skip one answer, for this start only, and then save an ordinary note | Writing the note into a stopped store. Two stores would need the same edit, and it would fork the log if the third were only cut off |
+| Where addresses are | In the cluster file, which running processes read again | In the log. Gateways have no log, so it needed a new message and a store at each, and they need the file for their next start anyway |
+| What starts a change | The files of two voters agree | A command for each change. It would still need the edit, and the two could disagree |
+| Whose terms are whose | A seat's terms are 6 apart | 3 apart, which collides with a two-station cluster of the last release, as that counts in twos |
+| How a peer with other stations in its file is admitted | TLS's ALPN tells the releases apart, and only the older is held to the names | A second greeting after a refusal, which logs a false complaint in every upgrade |
+| Who is left out | A station that no other hears | One that the leader does not hear. It could still replace the leader, and leaving it out would make that death fatal |
+
+A leader waits up to ten minutes for an absent station that may hold better verdicts. That would have undone the gain, as a restart of both survivors always misses rounds.
+Dropping the wait for any station that is left out is wrong too: one that is cut off *with the gateways* is left out after a minute, and holds the only verdicts. So the wait is dropped once the pair has saved
+a round after the note, or an operator has said that the station is gone.
+
+## What it costs
+
+If one station is cut off for over a minute, and one of the pair dies before it is back, the two that are left now wait for an operator. Before, they went on. Had the first one restarted rather than been cut off, they waited before too.
+The minute is a guess between that case and a second restart within it. It was not tuned.

@@ -1,0 +1,361 @@
+"""Stations that are left out, taken in, added and removed, and copies; on fake disks and a fake network."""
+
+from dataclasses import replace
+
+import pytest
+from msgspec import structs
+
+from harness.log.stations import Stations, Weather, settles, statuses
+from harness.log.workload import Rounds, exact
+from oddspan.errors import UserError
+from oddspan.log.membership import MEMBERSHIP
+from oddspan.log.node import ReplicaNode
+from oddspan.log.seating import LEAVE_OUT_S
+
+
+def saving(names="abc", round_s=1.0, **options):
+    stations = Stations(names=names, **options)
+    stations.run(4, rounds := Rounds(stations, round_s))
+    return stations, rounds
+
+
+def left_out(name="c", **options):
+    stations, rounds = saving(leave_out_s=5, **options)
+    stations.kill(name)
+    stations.run(9, rounds)
+    assert stations.members.left_out == name
+    return stations, rounds
+
+
+def saves_again(stations, rounds, limit_s=5):
+    goal = rounds.due + 1
+    return stations.run_until(lambda: len(stations.rounds) >= goal, limit_s, rounds) is not None
+
+
+def changes(stations):
+    return sum(note.id.startswith(MEMBERSHIP) for note in stations.notes)
+
+
+def reboot(stations, rounds, names, off_s=3):
+    stations.kill(*names)
+    stations.run(off_s, rounds)
+    for name in names:
+        stations.start(name)
+
+
+def order(stations, at, gone):
+    given = stations.machines[at].replica_node.go_on_without(gone)
+    stations.step()
+    return given.result(0)
+
+
+@pytest.mark.parametrize("dead", "abc")
+@pytest.mark.parametrize("restarted", [[0], [1], [0, 1]], ids=str)
+def test_two_minutes_after_a_death_either_survivor_or_both_can_restart(dead, restarted):
+    stations, rounds = saving(round_s=30.0, tick_s=0.1)
+    stations.run(40, rounds)
+    stations.kill(dead)
+    stations.run(120, rounds)
+    names = ["abc".replace(dead, "")[each] for each in restarted]
+    reboot(stations, rounds, names, off_s=200)
+    goal = rounds.due
+    assert stations.run_until(lambda: len(stations.rounds) >= goal, 5, rounds) is not None
+    stations.start(dead)
+    assert settles(stations, rounds)
+    assert (stations.members.voters, changes(stations)) == ({*"abc"}, 2)
+
+
+def test_a_station_that_is_back_within_a_minute_is_never_left_out():
+    stations, rounds = saving(tick_s=0.1)
+    for name in "cc":
+        reboot(stations, rounds, name, LEAVE_OUT_S - 2)
+        assert settles(stations, rounds)
+    assert not changes(stations)
+
+
+@pytest.mark.parametrize("how", ["cut from the leader alone", "disk full", "the others paused"])
+def test_a_station_that_can_still_answer_a_start_is_not_left_out(how):
+    stations, rounds = saving(leave_out_s=5)
+    stations.cuts = {("a", "c"), ("c", "a")} if how.startswith("cut") else set()
+    stations.machines["c"].disk.full = how == "disk full"
+    for name in "ab":
+        stations.machines[name].paused = how == "the others paused"
+    stations.run(20, rounds)
+    stations.heal()
+    assert settles(stations, rounds) and not changes(stations)
+
+
+@pytest.mark.parametrize("second", "ab")
+def test_a_station_that_was_left_out_can_stand_in_for_either_as_soon_as_it_serves(second):
+    stations, rounds = left_out()
+    stations.start("c")
+    assert stations.run_until(lambda: stations.status("c").serving, 5, rounds) is not None
+    stations.kill(second)
+    assert saves_again(stations, rounds)
+
+
+@pytest.mark.parametrize("disk", ["empty", "from before the note", "from after the note"])
+def test_one_of_the_pair_catches_up_from_the_other_alone(disk):
+    stations, rounds = saving(leave_out_s=5)
+    images = {"empty": None, "from before the note": stations.machines["b"].disk.synced}
+    stations.kill("c")
+    stations.run(9, rounds)
+    images["from after the note"] = stations.machines["b"].disk.synced
+    stations.run(3, rounds)
+    stations.restore("b", images[disk])
+    stations.start("b")
+    assert saves_again(stations, rounds, 6)
+
+
+def test_a_disk_from_the_time_as_a_pair_waits_for_the_third_that_has_voted_since():
+    stations, rounds = left_out()
+    old = stations.machines["b"].disk.synced
+    stations.start("c")
+    assert settles(stations, rounds)
+    stations.isolate("a")
+    stations.run(4, rounds)
+    stations.kill("c")
+    stations.restore("b", old)
+    stations.cuts = set()
+    stations.start("b")
+    assert not saves_again(stations, rounds, 20)
+    assert stations.status("b").awaiting == ("c",)
+    stations.start("c")
+    assert settles(stations, rounds)
+
+
+def test_the_station_that_was_left_out_makes_no_pair_until_an_operator_says_that_the_other_is_gone():
+    stations, rounds = left_out()
+    stations.kill("b")
+    stations.start("c")
+    assert not saves_again(stations, rounds, 20)
+    assert stations.status("a").reason == "no pair: b is silent"
+    assert order(stations, "c", "b").recalled == "c"
+    stations.lost.add("b")
+    assert saves_again(stations, rounds)
+    assert stations.members.voters == {*"ac"}
+    stations.start("b")
+    assert settles(stations, rounds)
+
+
+@pytest.mark.parametrize("at", "ab")
+def test_after_a_power_cut_one_order_lets_two_go_on_at_once_and_through_the_next(at):
+    stations, rounds = saving()
+    stations.kill("c")
+    reboot(stations, rounds, "ab", off_s=100)
+    assert not saves_again(stations, rounds, 2 * LEAVE_OUT_S)
+    order(stations, at, "c")
+    assert saves_again(stations, rounds, 2)
+    reboot(stations, rounds, "ab")
+    assert saves_again(stations, rounds)
+
+
+@pytest.mark.parametrize(
+    ("fault", "gone", "cause"),
+    [
+        (lambda stations: None, "x", "no station 'x'"),
+        (lambda stations: None, "a", "a is running"),
+        (lambda stations: None, "b", "b is running"),
+        (lambda stations: stations.kill("b"), "c", "b is silent"),
+        (lambda stations: (stations.restore("b"), stations.start("b")), "c", "b has lost data too"),
+    ],
+)
+def test_an_order_that_could_not_help_is_refused(fault, gone, cause):
+    stations, rounds = saving()
+    stations.kill("c")
+    reboot(stations, rounds, "ab")
+    fault(stations)
+    stations.run(6, rounds)
+    with pytest.raises(UserError, match=cause):
+        order(stations, "a", gone)
+
+
+def test_an_order_does_not_vouch_for_a_later_start():
+    stations, rounds = saving()
+    stations.kill("c")
+    reboot(stations, rounds, "ab")
+    stations.run(2, rounds)
+    stations.machines["b"].paused = True
+    order(stations, "a", "c")
+    reboot(stations, rounds, "b")
+    assert not saves_again(stations, rounds, 10)
+
+
+def test_a_poll_of_the_pair_needs_no_answer_but_one_of_the_third_does():
+    stations, rounds = saving(leave_out_s=5)
+    stations.isolate("c")
+    stations.run(9, rounds)
+    stations.kill("b")
+    polls = [stations.machines[name].replica_node.most_saved() for name in "ac"]
+    stations.run(3)
+    assert [poll.done() for poll in polls] == [True, False]
+
+
+class Earlier(ReplicaNode):
+    """Says no more than a release that knows of no membership."""
+
+    def _beat(self, peer):
+        beat = super()._beat(peer)
+        return structs.replace(beat, listed=(), disks=structs.replace(beat.disks, upgraded=()))
+
+
+def test_a_station_of_an_earlier_release_is_left_out_only_by_an_order_and_must_then_be_upgraded():
+    def node(store, name, *given, **named):
+        return (Earlier if name in earlier else ReplicaNode)(store, name, *given, **named)
+
+    earlier = "c"
+    stations, rounds = saving(leave_out_s=5, replica_node=node)
+    stations.kill("c")
+    stations.run(20, rounds)
+    assert not changes(stations)
+    reboot(stations, rounds, "b")
+    stations.run(1, rounds)
+    order(stations, "a", "c")
+    assert saves_again(stations, rounds)
+    stations.start("c")
+    stations.run(10, rounds)
+    assert (stations.members.left_out, stations.status("c").serving) == ("c", False)
+    earlier = ""
+    reboot(stations, rounds, "c")
+    assert settles(stations, rounds)
+
+
+def test_a_station_whose_store_has_forgotten_the_membership_takes_it_from_the_others():
+    stations, rounds = left_out()
+    image = stations.machines["b"].disk.synced
+    stations.restore("b", replace(image, state=structs.replace(image.state, members=None)))
+    stations.start("b")
+    assert saves_again(stations, rounds)
+
+
+@pytest.mark.parametrize(("first", "then"), [("ab", "abc"), ("ab", "cab"), ("abc", "ab"), ("abc", "abd")])
+def test_stations_are_added_removed_and_exchanged_under_one_leader_and_no_round_is_missed(first, then):
+    stations, rounds = saving(first)
+    term = stations.status("a").term
+    for name in {*first} - {*then}:
+        stations.retire(name)
+    stations.edit_files(then)
+    stations.heal()
+    stations.run(5, rounds)
+    assert settles(stations, rounds)
+    assert stations.members.voters == {*stations.members.stations} == {*then}
+    assert (stations.status("a").term, {*statuses(stations)}) == (term, {"complete"})
+
+
+def test_every_station_is_exchanged_in_turn_and_a_disk_from_the_beginning_catches_up():
+    stations, rounds = saving()
+    old = stations.machines["c"].disk.synced
+    for gone, names in ("a", "bcd"), ("b", "cde"):
+        stations.retire(gone)
+        stations.edit_files(names)
+        stations.heal()
+        stations.run(8, rounds)
+    stations.restore("c", old)
+    stations.start("c")
+    assert settles(stations, rounds) and stations.members.voters == {*"cde"}
+
+
+def test_the_edit_of_one_file_changes_no_membership():
+    stations, rounds = saving("ab")
+    stations.edit_files("abc", at="a")
+    stations.start("c")
+    stations.run(10, rounds)
+    assert not changes(stations) and stations.status("a").saving and not stations.status("c").serving
+
+
+def test_a_station_that_is_added_but_never_starts_is_not_needed():
+    stations, rounds = saving("ab")
+    stations.edit_files("abc")
+    stations.run(3, rounds)
+    reboot(stations, rounds, "ab")
+    assert saves_again(stations, rounds) and stations.members.left_out == "c"
+
+
+def with_copy(names="abc"):
+    stations, rounds = saving(names)
+    stations.edit_files(names, copies="x")
+    stations.start("x")
+    stations.run(4, rounds)
+    assert settles(stations, rounds)
+    return stations, rounds
+
+
+def test_a_copy_never_votes_and_never_conducts():
+    stations, rounds = with_copy("ab")
+    stations.kill("b")
+    assert not saves_again(stations, rounds, 10)
+    stations.kill("a")
+    stations.run(5, rounds)
+    assert (stations.duty("x"), stations.status("x").reason) == (None, "no pair: a is silent; b is silent")
+    assert not changes(stations)
+
+
+@pytest.mark.parametrize("trouble", ["dead", "paused", "full", "slow"])
+def test_no_trouble_of_a_copy_delays_a_save_a_failover_or_a_start(trouble):
+    def timed(stations, rounds):
+        stations.weather = Weather(delay_s=0)
+        stations.run(10.25 - stations.now_s % 1, rounds)
+        times = []
+        for fault in lambda: None, lambda: stations.kill("a"), lambda: stations.start("a"):
+            fault()
+            times.append(stations.run_until(stations.submit("b", str(len(times))).done, 5, rounds))
+        times.append(stations.run_until(lambda: stations.status("a").serving, 5, rounds))
+        return times
+
+    stations, rounds = with_copy()
+    copy = stations.machines["x"]
+    copy.paused, copy.disk.full, copy.sync_s = trouble == "paused", trouble == "full", 5 * (trouble == "slow")
+    stations.kill(*["x"] * (trouble == "dead"))
+    assert timed(stations, rounds) == pytest.approx(timed(*saving()), abs=0.21)
+
+
+def test_an_action_at_a_copy_is_saved_by_the_pair():
+    stations, rounds = with_copy()
+    assert stations.run_until(stations.submit("x", "id").done, 2, rounds) is not None
+
+
+@pytest.mark.parametrize("how", ["waits for the third", "disk full", "starts on a full disk"])
+def test_a_station_that_does_not_serve_may_show_what_it_has_saved_as_stale(how):
+    stations, rounds = saving()
+    stations.machines["a"].disk.full = "full" in how
+    if how != "disk full":
+        stations.kill("c")
+        reboot(stations, rounds, "a")
+    stations.run(5, rounds)
+    assert (stations.status("a").serving, stations.status("a").stale) == (False, True)
+    stations.heal()
+    assert settles(stations, rounds) and not stations.status("a").stale
+
+
+@pytest.mark.parametrize("full", [False, True])
+@pytest.mark.parametrize("disk", ["backup", "another log", "other rounds"])
+def test_a_station_that_may_hold_other_rounds_shows_none(disk, full):
+    stations, rounds = saving()
+    other = Stations()
+    other.run(1)
+    other.decide("a", exact(0, covered=3))
+    other.run(1)
+    image = (other if disk == "other rounds" else stations).machines["c"].disk.synced
+    if disk == "backup":
+        image = replace(image, state=structs.replace(image.state, lost=True))
+    elif disk == "another log":
+        image = replace(image, identity=structs.replace(image.identity, log="other"))
+    stations.kill("b")
+    stations.restore("c", image)
+    stations.machines["c"].disk.full = full and disk != "other rounds"
+    stations.start("c")
+    assert stations.run_until(lambda: stations.status("c").stale, 10, rounds) is None
+
+
+def test_an_order_ends_when_the_station_that_was_gone_is_heard_again():
+    stations, rounds = saving()
+    stations.kill("c")
+    reboot(stations, rounds, "ab")
+    stations.run(2, rounds)
+    stations.machines["a"].paused = True
+    order(stations, "b", "c")
+    reboot(stations, rounds, "a")
+    stations.start("c")
+    assert settles(stations, rounds)
+    stations.kill("a")
+    assert saves_again(stations, rounds)
