@@ -25,6 +25,9 @@ standing crack counts again if its own records have a hole of over `off_rounds`.
 The pause needs the length of a round. `Site.interval_s` depends on the readings file that a station happens to have, and two stations must agree. The shortest of the last three steps between rounds is
 in the log itself, and an outage does not stretch it.
 
+A peak first came from a verdict's furthest eight alone, so behind eight cracked members an overload had none, though the feed had saved its values. Every saved value now counts.
+They are decoded only when a list has more sensors than values. A mesh would need a further pass for the rest, which was not built.
+
 ## Where they are kept
 
 | option | why not |

@@ -34,3 +34,17 @@ An answer also costs memory while it is worked out, and requests take turns in t
 One limit for all routes would let the readers of history hold up the dashboard. A request that waits for another station gives up its place meanwhile.
 
 None of this keeps a flood from using a station's CPU or its network.
+
+## Why uvicorn's own limits do not do
+
+`web/connection.py` extends uvicorn's protocol class, which is not public. So the station was tried on the plain server, with `limit_concurrency`, `backlog`,
+`h11_max_incomplete_event_size` and its own TLS. Ten of the 67 tests of connections and guards then failed.
+
+| what uvicorn 0.59 lacks | what followed |
+|---|---|
+| A time limit on a request | A connection that sends nothing, half a head or half a body stays for ever. `limit_concurrency` then answers 503 to everybody else |
+| A time limit on an unread answer, and a bound on their sum | Stalled readers keep their answers, and a stream that nobody reads is never dropped |
+| A bound on accepted connections | Clients can take the files that the store needs |
+| Reading a certificate again | A renewal needs a restart |
+
+Its own limits on a head's size and on idle connections were already in use. The change is [a patch](patches/plain-uvicorn.patch).

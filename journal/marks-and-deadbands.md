@@ -73,5 +73,19 @@ Marks from the pages alone would have paged damage that had grown by 1.5 to 2 ti
 another release has saved is marked silently. Silencing all of it was wrong too: the archive of the first release has a distance that had doubled unpaged. That pages.
 In eight seeded runs, stations of both releases took turns at saving one log for 60 rounds. Each of four failures paged once and in its round, and the four unchanged alarms never.
 
-## Left as it was
-`station/watcher.py` still has a `Tracker` of its own, with the same rules. In lockstep the wall clock would decide when the index's watch list arrived, and a run would not repeat.
+A trial on real stations then paged three acknowledged members of a failed crowd, whose values had not moved. It had two causes.
+The last release had shown another listing than the median, so the taken-over mark was new, and its spell's end paged again. And a fourth member that only the peers had found
+was adopted as if it were still apart, which left the other three without a peer. A judge that is overruled now keeps what it knows of both.
+
+Of 200 seeded logs that 0.4.1 wrote and today's rules carried on, 19 paged again before that, two of them for the first cause. The others had changed after the log's last event,
+in ways that 0.4.1 lets pass. No note says how far that release had judged without an event, so those still page, and the changelog says so.
+
+## Crowds and late records
+The check of late records excused every reading in a failed crowd, and so demanded nothing of rule 5. It now counts the peers itself, and in time each such member must page in its round.
+I also demanded an alarm of its own when records come late. That failed on 3 of 200 seeds, for a reason in the rule: while a logger is away no failure is certain, so failed members
+stay peers, and a backlog in reverse brings a member before the failure of those that hide it. Another member of the crowd paged in each case, and the check now demands that much.
+Leaving out uncertain failures too would let a late logger deprive sound twins of their peers. That was not tried.
+
+## One place
+A live station's watcher had a tracker of its own until the index first told it whom to watch. It now keeps the list that the mesh holds. In lockstep the wall clock would decide when the
+index's list arrived, and a run would not repeat. There one tracker stands in for the index, where the watcher and the fetches had one each.

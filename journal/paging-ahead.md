@@ -25,7 +25,8 @@ While a station is slow, its list of alarms comes at once and is marked stale, w
 Now the replica is left as it is. The desk copies the queue, adds what lies in the inbox, and the forecast reads that copy. The replica queues the same verdicts when its disk answers.
 A desk whose replica cannot give it the duty takes the lowest one by itself, but only once it has heard no other station for 15 s.
 
-**An empty folder.** The desk takes the log's id from the first gateway that has one, and its site folder for revision 0. It judges only gateways whose revisions begin so, and borrows the rest.
+**An empty folder.** The desk takes the log's id from the first gateway that has one, and borrows that gateway's revisions. At first its site folder stood in for revision 0,
+but operators revise that very folder, and a trial then paged nothing for 55 s. Borrowing revision 0 too brought the first page after 18 s.
 These verdicts never enter the queue, as nothing has checked that log. When the station gets a log, all its parts start afresh, and the log hears of the pages as of any others.
 A feed gets no receipt, so it sends the verdicts again. A mesh's rounds of that time are `refused`, as they would have been.
 

@@ -34,3 +34,6 @@ which are aligned to powers of two, so that a flood's alarms decode the same rou
 
 A wrong guess showed there. The test first let the hangers fail in round 20, and expected `not back`. Both were `unknown`, since forty false alarms had spent the hour's budget
 for histories in round 2. That answer is safe, and an operator can fetch the history. An archive of every sensor's past would end that case, and most other unknowns.
+
+A later trial as an operator met the same case. All five damaged sensors were `unknown`, so one button chose the broken with the mended. Outliers of severity 1 may now spend only half of the budget,
+and the test's hangers fail within that hour again. A larger budget would have cost the batteries more, and a share for each round does not stop false alarms that trickle in.
