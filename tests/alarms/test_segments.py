@@ -1,16 +1,20 @@
-"""Sensors' histories leave memory for checked files, and no disk changes an answer."""
+"""Sensors' histories and old alarms leave memory for checked files, and no disk changes an answer."""
 
+import os
 import random
 import shutil
 from contextlib import closing
 
 import pytest
+from msgspec import msgpack
 
-from harness.known import known_issue, symptom
-from harness.web.fake import FakeBackend, Log, indexed, served
+from harness.web.fake import FakeBackend, Log, indexed, save_findings, served
 from harness.web.helpers import answered, small_site
 from oddspan.alarms import chronology
-from oddspan.history import histories, snapshot
+from oddspan.alarms.findings import Started, as_notes
+from oddspan.alarms.notes import Act, ActionStamp, Delivered, encode_note
+from oddspan.history import histories, old_alarms, snapshot
+from oddspan.history.episodes import TimeWindow
 from oddspan.history.index import AlarmIndex
 from oddspan.legacy.convert import LogConversion
 from oddspan.log.decision import ranges
@@ -23,6 +27,8 @@ SENSORS = 300
 def small_segments(monkeypatch):
     monkeypatch.setattr(histories, "SEGMENT_ROWS", 500, raising=False)
     monkeypatch.setattr(chronology, "_MOST_RANGES", 2000)
+    for name, value in ("FILE_EVENTS", 60), ("KEPT_ROUNDS", 30), ("_FILING_ROUNDS", 10):
+        monkeypatch.setattr(old_alarms, name, value)
 
 
 def patchy(log, rounds, seed=0):
@@ -102,19 +108,116 @@ def test_no_harm_to_the_segments_changes_a_stations_answer(tmp_path, harm):
         assert list(told(cluster.urls[0])) == truth
 
 
-@known_issue("the index keeps every event and every closed alarm in memory")
-def test_alarms_that_have_ended_do_not_make_a_stations_index_grow(tmp_path):
+def test_alarms_that_are_closed_do_not_make_a_stations_index_grow(tmp_path):
     def size_after(alarms):
         for number in range(alarms):
             log.save(unreached=[(number % 40, number % 40 + 1)], times=11)
             log.save(times=11)
+            if number % 20 == 19:
+                rounds = range(log.tip.rounds - 20 * 22 + 9, log.tip.rounds, 22)
+                names = tuple(f"unreached-{each}" for each in rounds)
+                log.save_note(encode_note(Act(b"%d" % log.tip.rounds, names, "", "")))
         with closing(filed(log, tmp_path / "derived.histories")) as index:
-            assert len(index.events(0, 10**6)) >= 2 * alarms
+            assert len(index.events(0, 10**6)) >= 3 * alarms
             index.save(tmp_path / snapshot.FILE)
         return (tmp_path / snapshot.FILE).stat().st_size
 
     log = Log(small_site(tmp_path))
     few, many = size_after(100), size_after(300)
-    assert many - few < 600 * 1000
-    with symptom():
-        assert many - few < 600 * 50
+    assert many - few < 600 * 50
+
+
+def eventful(log, rng, episodes):
+    """Alarms come and go, one stands, and operators also act on those that closed long ago."""
+
+    def caught_up():
+        while index.taken != (log.tip.rounds, log.tip.notes) or index.owes:
+            index.advance(FakeBackend(log), log.tip.rounds, log.tip.notes)
+            if index.owes and index.taken == (log.tip.rounds, log.tip.notes):
+                log.save_note(*as_notes(index.owed()))
+        return index
+
+    index = save_findings(log)
+    for _ in range(episodes):
+        first, sensor = rng.randrange(1, 30), rng.randrange(30, 40)
+        log.save(outliers=[0, sensor], unreached=[(first, min(first + rng.choice([1, 9]), 30))], times=10)
+        log.save(outliers=[0], times=11)
+        ended = tuple({each.event.alarm.id: None for each in caught_up().events(0, 10**6)})
+        stamp = ActionStamp(0, 10**9 + 1000 * rng.randrange(50))
+        for alarms, how in (
+            (tuple(index.tracker.resettable()), {"reset": True}),
+            (tuple(each.id for each in index.open_alarms() if each.state == "returned"), {}),
+            ((rng.choice(ended),), rng.choice([{}, {"rounds": 5}, {"stamp": stamp}])),
+        ):
+            log.save_note(encode_note(Act(rng.randbytes(8), alarms, "", "", **how)))
+        yield caught_up()
+
+
+def past(index, seed):
+    rng, (rounds, _, count, _) = random.Random(seed), index.progress.filed.mark
+    names = [each.event.alarm.id for each in index.events(0, 10**6)] + ["outlier-3-4", "x"]
+    for _ in range(150):
+        first, since_ms = rng.randrange(rounds), 10**9 + 1000 * rng.randrange(50)
+        window = TimeWindow([range(first, first + rng.choice([0, 5, 200]))], since_ms, since_ms + 9000)
+        filters = {"before": rng.randrange(2 * count), "window": window, "sensor": rng.randrange(40)}
+        filters |= {"alarm": (name := rng.choice(names)), "open_in": rng.randrange(rounds)}
+        chosen = dict(rng.sample(sorted(filters.items()), rng.randrange(3)))
+        yield index.events(rng.choice([0, rng.randrange(count)]), rng.choice([1, 7, 1000]), **chosen)
+        yield index.first_event(first), index.alarm(name), index.has_alarm(name), index.episode(name)
+        yield index.alarms_of(rng.randrange(40), rng.choice([1, 3, 50]))
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("OLD_ALARM_SEEDS", 3))))
+def test_old_alarms_read_the_same_from_their_files_as_from_memory(tmp_path, seed):
+    log, folder, path = Log(small_site(tmp_path)), tmp_path / "derived.histories", tmp_path / snapshot.FILE
+    for _ in eventful(log, rng := random.Random(seed), 50):
+        if rng.random() < 0.3:
+            with closing(filed(log, folder, path)) as index:
+                index.save(path)
+    assert len([*folder.glob("alarms-*")]) > 4
+    assert [*past(indexed(log, path), seed)] == [*past(indexed(log), seed)]
+
+
+@pytest.mark.parametrize("harm", ["a bit", "swapped", "deleted", "unwritable"])
+def test_no_harm_to_the_files_of_old_alarms_changes_a_stations_events(tmp_path, harm):
+    with served(small_site(tmp_path), tmp_path) as cluster:
+        folder = cluster.options[0].folder / "derived.histories"
+        folder.parent.mkdir(exist_ok=True)
+        cluster.stop(0)
+        for _ in eventful(cluster, random.Random(0), 30):
+            pass
+        cluster.start(0)
+        truth = answered(f"{cluster.urls[0]}/api/events", limit=1000)
+        assert [each["number"] for each in truth] == [*range(1, len(truth) + 1)]
+        cluster.stop(0)
+        cluster.start(0)
+        answered(f"{cluster.urls[0]}/api/alarms")
+        data = (folder / "alarms-1").read_bytes()
+        if harm == "a bit":
+            (folder / "alarms-1").write_bytes(data[:-1] + bytes([data[-1] ^ 1]))
+        elif harm == "swapped":
+            (folder / "alarms-0").write_bytes(data)
+        else:
+            shutil.rmtree(folder)
+        if harm == "unwritable":
+            folder.touch()
+        assert answered(f"{cluster.urls[0]}/api/events", limit=1000) == truth
+
+
+@pytest.mark.parametrize("delivered", [0, 100])
+def test_what_the_webhook_has_yet_to_get_is_delivered_however_old_it_is(tmp_path, delivered):
+    def deliveries(index, after):
+        while found := index.next_changes(after):
+            after = found[0]
+            yield found
+
+    log = Log(small_site(tmp_path))
+    for name in "ab":
+        log.save_note(msgpack.encode(Started(name, 1_800_000_000_000_000, True)))
+    *_, whole = eventful(log, random.Random(0), 40)
+    after = [None, *(sequence for sequence, _ in deliveries(whole, None))][delivered]
+    if after:
+        log.save_note(encode_note(Delivered(after)))
+    index = filed(log, folder := tmp_path / "derived.histories")
+    assert [*deliveries(index, after)] == [*deliveries(whole, after)] != []
+    assert any(folder.glob("alarms-*")) == bool(delivered)

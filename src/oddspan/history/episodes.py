@@ -21,6 +21,7 @@ from oddspan.alarms.works import Booking
 from oddspan.api.models import AlarmState, ChangeKind
 from oddspan.history.histories import Histories
 from oddspan.history.ledger import PIN, SPACING, STATES, Filed
+from oddspan.history.old_alarms import OldAlarms
 from oddspan.log.decision import Ranges
 from oddspan.site.history import History
 from oddspan.site.model import Site
@@ -29,6 +30,7 @@ FIRST_DELIVERY_ROUNDS: Final = 2880
 """A webhook that is added to an old log starts this many rounds back."""
 SHOWN_ACTIONS: Final = 20
 _OF_SENSOR: Final = "(SELECT alarm FROM members WHERE block IN (SELECT value FROM json_each(:blocks)))"
+_FILES_OF_SENSOR: Final = "SELECT file FROM old_members WHERE block IN (SELECT value FROM json_each(:blocks))"
 _OPEN_IN: Final = """(SELECT number FROM events INDEXED BY by_alarm WHERE alarm IN (
         SELECT id FROM alarms WHERE state < 4 AND cleared IS NULL
         UNION SELECT id FROM alarms WHERE ended_by NOT NULL
@@ -97,8 +99,10 @@ class IndexProgress(Struct):
 
 
 class Episodes:
-    def __init__(self, db: sqlite3.Connection, history: History, progress: IndexProgress) -> None:
-        self._db = db
+    def __init__(
+        self, db: sqlite3.Connection, history: History, progress: IndexProgress, old: OldAlarms
+    ) -> None:
+        self._db, self._old = db, old
         self._history = history
         self.progress = progress
         self.histories = Histories(db, progress.runs)
@@ -152,14 +156,14 @@ class Episodes:
         return {each.id: each.origin.sensors for each in alarms}
 
     def has_alarm(self, alarm: str) -> bool:
-        return bool(self._value("SELECT 1 FROM alarms WHERE id = ?", alarm))
+        return self._old.tables_with(alarm) is not None
 
     def alarm(self, name: str, events: int = sys.maxsize) -> StoredAlarm | None:
         """As it was last saved, if it is in the first so many events."""
         query = """SELECT body FROM alarms
             WHERE id = ?1 AND EXISTS (SELECT 1 FROM events WHERE alarm = ?1 AND number <= ?2)"""
-        body = self._value(query, name, events)
-        return _ALARM.decode(body) if body else None
+        row = (self._old.tables_with(name) or self._db).execute(query, (name, events)).fetchone()
+        return _ALARM.decode(row[0]) if row else None
 
     def last_event(self, name: str, events: int, *changes: ChangeKind) -> StoredEvent | None:
         """Of that alarm, with one of these changes, within the first so many events."""
@@ -175,7 +179,8 @@ class Episodes:
         return first.alarm.shelf.act if first and first.change == "raised" and first.alarm.shelf else None
 
     def episode(self, alarm: str) -> Episode | None:
-        return next(self._episodes("id = :alarm", alarm=alarm), None)
+        tables = self._old.tables_with(alarm) or self._db
+        return next(self._episodes(tables, "id = :alarm", alarm=alarm), None)
 
     def open_alarms(self) -> list[StoredAlarm]:
         query = "SELECT body FROM alarms WHERE state < 4 ORDER BY raised, id"
@@ -209,18 +214,28 @@ class Episodes:
             wanted += f" AND (id IN (SELECT value FROM json_each(:ready))) = {resettable}"
         ready = msgspec.json.encode(self.tracker.resettable()).decode()
         clauses = f"state < 4 {wanted} {order} LIMIT :limit OFFSET :offset"
-        return list(self._episodes(clauses, limit=limit, offset=offset, after=after, ready=ready))
+        return list(self._episodes(self._db, clauses, limit=limit, offset=offset, after=after, ready=ready))
 
     def alarms_of(self, sensor: int, limit: int) -> list[Episode]:
         """Up to `limit` of its own, and as many that it shared: the active ones, then the newest first."""
-        order, found = "ORDER BY cleared NOT NULL, raised DESC LIMIT :limit", list[Episode]()
-        for whose in ("id = tag", "id != tag"):
-            clauses = f"{whose} AND id IN {_OF_SENSOR} {order}"
-            found += self._episodes(clauses, blocks=self._blocks(sensor), limit=limit)
-        risen = (each for each in found if each.alarm.severity and not each.alarm.same_as)
-        return sorted(
-            risen, key=lambda episode: (episode.alarm.cleared is not None, -episode.alarm.origin.alarm.raised)
-        )
+        found = [
+            *self._last_of(sensor, limit, is_shared=True),
+            *self._last_of(sensor, limit, is_shared=False),
+        ]
+        return sorted((each for each in found if each.alarm.severity and not each.alarm.same_as), key=_age)
+
+    def _last_of(self, sensor: int, limit: int, is_shared: bool) -> list[Episode]:
+        bindings = {"blocks": self._blocks(sensor), "shared": is_shared, "limit": limit}
+        order = "ORDER BY cleared NOT NULL, raised DESC, id LIMIT :limit"
+        clauses = f"(id = tag) = :shared AND id IN {_OF_SENSOR} {order}"
+        files = f"number IN ({_FILES_OF_SENSOR} AND is_shared = :shared) ORDER BY number DESC"
+        found = [*self._episodes(self._db, clauses, **bindings)]
+        for file in self._old.files(files, **bindings):
+            if len(found) < limit or _age(found[-1]) >= (True, -file.last_raised):
+                older = self._episodes(self._old.tables(file), clauses, **bindings)
+                by_id = {each.alarm.id: each for each in (*older, *found)}
+                found = sorted(by_id.values(), key=lambda each: (_age(each), each.alarm.id))[:limit]
+        return found
 
     def runs_of(self, sensor: int, before: int, limit: int) -> tuple[list[ListRun], bool]:
         self.histories.require(self.tracker.rounds)
@@ -287,14 +302,19 @@ class Episodes:
         stop = self.progress.filed.mark.events + 1
         bindings: dict[str, Any] = {"alarm": alarm, "limit": limit, "after": after}
         bindings["before"] = stop if before is None else min(before, stop)
-        clauses = "number > :after AND number < :before"
+        clauses, files = "number > :after AND number < :before", "last > :after AND first < :before"
         if window is not None:
             # An action in a standstill comes long after its round.
             own = "time_ms >= :since AND time_ms < :until"
             bindings.update(since=window.since_ms, until=window.until_ms)
             query = f"SELECT min(number), max(number) + 1 FROM events INDEXED BY by_time WHERE {own}"
             spans = [(self.first_event(each.start), self.first_event(each.stop)) for each in window.rounds]
-            ends = list(filter(None, chain(self._db.execute(query, bindings).fetchone(), *spans))) or [0]
+            timed = self._old.files("latest_ms >= :since AND earliest_ms < :until", **bindings)
+            bounds = [
+                self._db.execute(query, bindings).fetchone(),
+                *((each.first, each.last + 1) for each in timed),
+            ]
+            ends = list(filter(None, chain(*bounds, *spans))) or [0]
             inside = """SELECT 1 FROM json_each(:spans)
                 WHERE number >= json_extract(value, '$[0]') AND number < json_extract(value, '$[1]')"""
             clauses += f" AND coalesce({own}, EXISTS ({inside}))"
@@ -307,12 +327,23 @@ class Episodes:
             clauses += " AND alarm = :alarm"
         if sensor is not None:
             clauses += f" AND alarm IN {_OF_SENSOR}"
+            files += f" AND number IN ({_FILES_OF_SENSOR})"
             bindings["blocks"] = self._blocks(sensor)
         if open_in:
             bindings["first"] = self.first_event(open_in)
+            files += " AND last >= :first"
             clauses += f" AND number IN {_OPEN_IN}" if bindings["after"] + 1 < bindings["first"] else ""
         clauses += f" ORDER BY number {'' if before is None else 'DESC'} LIMIT :limit"
-        return sorted(self._happenings(clauses, **bindings), key=lambda event: event.number)
+        tables = self._db if alarm is None else self._old.tables_with(alarm) or self._db
+        page = {each.number: each for each in self._happenings(tables, clauses, **bindings)}
+        order, sign = ("first", 1) if before is None else ("last DESC", -1)
+        for file in self._old.files(f"{files} ORDER BY {order}", **bindings) if alarm is None else ():
+            nearest = min(sign * file.first, sign * file.last)
+            if sum(sign * number < nearest for number in page) >= limit:
+                break
+            older = self._happenings(self._old.tables(file), clauses, **bindings)
+            page |= {each.number: each for each in older}
+        return [page[number] for number in sorted(sorted(page, reverse=sign < 0)[:limit])]
 
     def next_changes(self, after: int | None) -> tuple[int, list[NumberedEvent | NumberedWorksEvent]] | None:
         """The first delivery after the one with that number: its own number, and its events."""
@@ -323,7 +354,9 @@ class Episodes:
             sequence = self._value("SELECT min(sequence) FROM events WHERE sequence > ?", after)
         if sequence is None:
             return None
-        return sequence, list(self._happenings("sequence = :sequence ORDER BY number", sequence=sequence))
+        return sequence, list(
+            self._happenings(self._db, "sequence = :sequence ORDER BY number", sequence=sequence)
+        )
 
     def site_at(self, sequence: int) -> Site:
         """As it was at the delivery with that number."""
@@ -337,19 +370,20 @@ class Episodes:
 
     def first_event(self, round: int) -> int:
         """The number that the first event of that round or a later one has, or will have."""
-        query = """SELECT coalesce(
-            (SELECT number FROM events WHERE round >= ? ORDER BY round, number LIMIT 1),
-            (SELECT max(number) + 1 FROM events), 1)"""
-        number: int = self._value(query, round)
+        query = "SELECT number FROM events WHERE round >= ? ORDER BY round, number LIMIT 1"
+        number: int = self._value(query, round) or self.progress.filed.mark.events + 1
+        for file in self._old.files("last_round >= :round ORDER BY first", round=round):
+            if file.first < number:
+                number = min(number, *self._old.tables(file).execute(query, (round,)).fetchone())
         return number
 
-    def _episodes(self, clauses: str, **bindings: Any) -> Iterator[Episode]:
+    def _episodes(self, tables: sqlite3.Connection, clauses: str, **bindings: Any) -> Iterator[Episode]:
         panel = self.memory.panel
         as_converted = panel.tracker.rounds == self.memory.converted_rounds
         wanting = panel.tracker.wanting()
         actions = """SELECT act FROM events WHERE alarm = ? AND act NOT NULL AND change != 'cleared'
             ORDER BY number DESC LIMIT ?"""
-        for (body,) in self._db.execute(f"SELECT body FROM alarms WHERE {clauses}", bindings):
+        for (body,) in tables.execute(f"SELECT body FROM alarms WHERE {clauses}", bindings):
             alarm = _ALARM.decode(body) if as_converted else panel.now(_ALARM.decode(body))
             name, active, shelf = alarm.origin.alarm, alarm.cleared is None, alarm.shelf
             yield Episode(
@@ -357,14 +391,16 @@ class Episodes:
                 wanting.get(name, []) if active and name.kind not in LATCHED else alarm.last_rise.sensors,
                 None if alarm.acknowledged is None else self._deed(alarm.acknowledged),
                 None if shelf is None else self._deed(shelf.act)._replace(shelf=shelf),
-                [self._deed(act) for (act,) in self._db.execute(actions, (alarm.id, SHOWN_ACTIONS))][::-1],
+                [self._deed(act) for (act,) in tables.execute(actions, (alarm.id, SHOWN_ACTIONS))][::-1],
                 self.site.revision if active else alarm.origin.revision,
                 panel.tracker.limits.incidents.get(alarm.id) if active else None,
             )
 
-    def _happenings(self, clauses: str, **bindings: Any) -> Iterator[NumberedEvent | NumberedWorksEvent]:
+    def _happenings(
+        self, tables: sqlite3.Connection, clauses: str, **bindings: Any
+    ) -> Iterator[NumberedEvent | NumberedWorksEvent]:
         query = f"SELECT number, act, change, body FROM events WHERE {clauses}"
-        for number, act, change, body in self._db.execute(query, bindings):
+        for number, act, change, body in tables.execute(query, bindings):
             if change:
                 yield NumberedEvent(number, _EVENT.decode(body), None if act is None else self._deed(act))
             else:
@@ -376,3 +412,8 @@ class Episodes:
 
     def _blocks(self, sensor: int) -> str:
         return str(blocks_holding(sensor, self.site.sensors))
+
+
+def _age(episode: Episode) -> tuple[bool, int]:
+    """The active ones sort first, and then the newest."""
+    return episode.alarm.cleared is not None, -episode.alarm.origin.alarm.raised

@@ -22,8 +22,8 @@ from oddspan.alarms.reading import ReadableLog, first_notes, first_records, firs
 from oddspan.alarms.rules import LATCHED
 from oddspan.alarms.watched import wanted
 from oddspan.api.backend import Wanted
-from oddspan.history import histories, ledger, snapshot
-from oddspan.history.episodes import Episodes, IndexProgress
+from oddspan.history import histories, ledger, old_alarms, segments, snapshot
+from oddspan.history.episodes import FIRST_DELIVERY_ROUNDS, Episodes, IndexProgress
 from oddspan.history.snapshot import Untrusted
 from oddspan.log.decision import Decision
 from oddspan.log.record import LogRecord, Note
@@ -38,7 +38,7 @@ CHECKPOINT_LISTINGS: Final = 100_000
 A large checkpoint waits for half as many as it has bytes, and so adds under half to what the rounds take.
 """
 
-_VERSION: Final = 47
+_VERSION: Final = 48
 _RECALLED_DELAYS: Final = 8
 """So many times `on_rounds` before an earlier release's checkpoint show how far its counts had got."""
 _NOTES_AT_ONCE: Final = 2048
@@ -72,12 +72,14 @@ class AlarmIndex(Episodes):
             db.close()
             db = snapshot.load(None)
             db.executescript(f"PRAGMA user_version = {_VERSION}; {ledger.SCHEMA} {histories.SCHEMA}")
+            db.executescript(old_alarms.SCHEMA)
             db.execute("CREATE TABLE progress (id INTEGER PRIMARY KEY, body BLOB)")
         if progress.basis != _basis(known):
             db.close()
             raise Untrusted("it was made for another site or other delays")
-        super().__init__(db, known, progress)
-        self._ledger = ledger.FindingTables(db, progress.filed)
+        old = old_alarms.OldAlarms(db, ledger.SCHEMA, path and path.with_name(segments.FOLDER))
+        super().__init__(db, known, progress, old)
+        self._ledger = ledger.FindingTables(db, progress.filed, old)
         self._conversion = conversion
         self.converted: Findings | None = None
         """Until the log has them. They are filed at once, as an earlier release has served them already."""
@@ -169,7 +171,7 @@ class AlarmIndex(Episodes):
 
     def _file(self, findings: Findings) -> None:
         self._ledger.take(findings)
-        self._ledger.commit()
+        self._commit()
         self._settle()
 
     def _read_notes(self, log: ReadableLog, notes: int) -> None:
@@ -188,7 +190,18 @@ class AlarmIndex(Episodes):
                 if findings.end != self.converted.end:
                     raise Untrusted("another station has converted the log first")
                 self.converted, filed.parts = None, {}
+        self._commit()
+
+    def _commit(self) -> None:
+        """What the webhook has yet to get stays in memory."""
         self._ledger.commit()
+        filed, stop_round, last_sequence = self.progress.filed, sys.maxsize, sys.maxsize
+        if filed.delivered is not None:
+            last_sequence = filed.delivered
+        elif filed.hooked_round is not None:
+            stop_round = filed.hooked_round - FIRST_DELIVERY_ROUNDS
+        if self.histories.folder:
+            self._old.file(self.histories.folder, filed.mark.rounds, stop_round, last_sequence)
 
     def _convert(self, log: ReadableLog, rounds: int, notes: int) -> bool:
         """Returns whether it had a batch to take. The conversion is kept until its end is certain."""

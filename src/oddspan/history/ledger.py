@@ -12,6 +12,7 @@ from oddspan.alarms.notes import Delivered, Pin
 from oddspan.alarms.runs import blocks_tiling
 from oddspan.alarms.works import works_name
 from oddspan.api.models import ActionKind, AlarmState
+from oddspan.history.old_alarms import OldAlarms
 from oddspan.log.decision import Ranges
 from oddspan.log.record import Note
 
@@ -79,8 +80,8 @@ class Filed(Struct):
 
 
 class FindingTables:
-    def __init__(self, db: sqlite3.Connection, filed: Filed) -> None:
-        self._db = db
+    def __init__(self, db: sqlite3.Connection, filed: Filed, old: OldAlarms) -> None:
+        self._db, self._old = db, old
         self._filed = filed
         self._events: list[tuple[object, ...]] = []
         self._acts: list[tuple[object, ...]] = []
@@ -129,6 +130,7 @@ class FindingTables:
     def commit(self) -> None:
         """An alarm that has changed several times since the last commit is written once."""
         db, alarms = self._db, self._alarms
+        self._old.bring_back(alarms)
         db.executemany("INSERT INTO events VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)", self._events)
         db.executemany("REPLACE INTO acts VALUES (?, ?, ?, ?, ?)", self._acts)
         db.executemany("INSERT OR IGNORE INTO acts (note, deed) VALUES (?, ?)", self._named.items())

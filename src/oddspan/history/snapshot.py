@@ -26,7 +26,7 @@ class Untrusted(Exception):
 def load(path: Path | None) -> sqlite3.Connection:
     """A private database with the copy's content, or an empty one if there is no copy."""
     db = sqlite3.connect(":memory:", check_same_thread=False)
-    db.executescript("PRAGMA temp_store = MEMORY; PRAGMA journal_mode = OFF")
+    db.executescript("PRAGMA temp_store = MEMORY; PRAGMA journal_mode = OFF; PRAGMA auto_vacuum = FULL")
     if path is None or not path.exists():
         return db
     try:
