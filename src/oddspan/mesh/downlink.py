@@ -21,7 +21,7 @@ from oddspan.mesh.mac import frames
 from oddspan.mesh.mac.hopping import beats_of, draw, is_slow_beat
 from oddspan.mesh.mac.link import Link, Message, Outgoing
 from oddspan.mesh.routes import NOTICE_BYTES, UNDECIDED, Neighbour, ScheduleId, ScheduleNotice
-from oddspan.mesh.timetable import RING_RANKS, TRAIN_LANES, USUAL_SWEEPS, Timetable
+from oddspan.mesh.timetable import CALM_SWEEPS, RING_RANKS, TRAIN_LANES, USUAL_SWEEPS, Timetable
 from oddspan.protocol.radio import BROADCAST, Steps
 
 _TRIES: Final = 5
@@ -254,8 +254,8 @@ class Forwarder:
         link = self._link
         for held, each in zip(self._held, self.outgoing, strict=True) if self.is_open else ():
             if held.failures or held.came < link.round - 1:
-                cells = link.timetable.fallback_cells(held.to.rank, USUAL_SWEEPS)
-                sweep = draw(USUAL_SWEEPS, link.node, held.to.node, link.round)
+                cells = link.timetable.fallback_cells(held.to.rank, CALM_SWEEPS)
+                sweep = draw(CALM_SWEEPS, link.node, held.to.node, link.round)
                 each.slots = sorted({*each.slots, *cells[sweep : sweep + 1]})
 
     def give_up(self) -> None:

@@ -118,7 +118,9 @@ class Backup(NamedTuple):
     ways: tuple[Way, ...] = ()
     """Its parent, and then its helpers."""
     fading: bool = False
-    """Links fade, so all sweeps are open, and no try is repeated at once."""
+    """Links fade, so no try is repeated at once."""
+    thrifty: bool = False
+    """It is among the worst off, so it leaves out some sweeps."""
 
     @property
     def cells(self) -> range:

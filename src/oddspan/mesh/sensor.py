@@ -144,8 +144,8 @@ class Sensor:
         self._channel, self._kinds, self._first_plan = channel, kinds, settings.first_plan
         self._seats = Seats(self.link, kinds)
         self._carrier = Carrier(self.link, kinds)
-        self._backups = Backups(self.link, kinds.count, self._seats.parent)
         self._sweeper = Sweeper(self.link)
+        self._backups = Backups(self.link, kinds.count, self._seats.parent, self._sweeper.alert)
         self._battery, self._forwarder = (
             Reporter(node, settings, flash.meter.spent_uc, flash.news, flash.capacity_uc),
             Forwarder(self.link, flash.depth, self._apply),
@@ -287,6 +287,8 @@ class Sensor:
         is_led = self._seats.seat or (self._bypassing < _BYPASSING_ROUNDS and not route.role)
         for_time = state is SensorState.LOST or bool(is_led)
         receipt = yield from self._seats.run(route, cargo, self._notice(), state, for_time)
+        if self._seats.is_stormy:
+            self._sweeper.alert()
         child = self._seats.child
         self._heed(child.notice)
         if child.summons:
@@ -304,14 +306,16 @@ class Sensor:
         link, route, ways = self.link, self.held.route, self.held.fallback.ways
         has_duties = route.role or route.watches or (ways and not ways[0].rank)
         is_busy = cargo or link.in_census or self._waking >= link.round or not self._forwarder.is_idle
-        return self.standing.state is SensorState.ATTACHED and not (has_duties or is_busy)
+        is_alert = self._sweeper.is_busy or (route.backup.thrifty and self._seats.parent.lacks)
+        return self.standing.state is SensorState.ATTACHED and not (has_duties or is_busy or is_alert)
 
     def _plan_doze(self) -> list[int]:
         """Those slots. Most sensors end most rounds in them, and one step for all spares the simulator."""
         slots = self._backups.slots(self.held.route.backup, self.link.timetable.backups.stop)
-        for phase in self._fallback_cells(), self._forwarder.own_slots(self.held.fallback.rank):
+        swept = self._fallback_cells(self._sweeper.sweeps(self.held.route))
+        for phase in swept, self._forwarder.own_slots(self.held.fallback.rank):
             slots += [slot for slot in phase if not slots or slot > slots[-1]]
-        if not (self._backups.is_busy or self._sweeper.is_busy or self._forwarder.is_busy):
+        if not (self._backups.is_busy or self._forwarder.is_busy):
             self._dozing_slots = slots
         return slots
 
@@ -337,7 +341,8 @@ class Sensor:
             detours.open_round(self.link, route)
         if role or self._forwarder.receivers():  # It would else acknowledge a parcel on a beat, and drop it.
             self._open_downlink()
-        delivered = role is None or (yield from carrier.relay.standing_pass(role, self._fallback_cells()))
+        cells = self._fallback_cells(route.sweeps)  # On the trunk it keeps them only while it lacks a child.
+        delivered = role is None or (yield from carrier.relay.standing_pass(role, cells))
         if role and delivered:
             self._helper = None
             self._search.end()
@@ -433,8 +438,8 @@ class Sensor:
             return Outcome.TOLD_TO_REST
         return Outcome.NO_CALL
 
-    def _fallback_cells(self) -> Sequence[int]:
-        return self._sweeper.cells(self.held.fallback.rank, self.held.route.sweeps)
+    def _fallback_cells(self, sweeps: int) -> Sequence[int]:
+        return self._sweeper.cells(self.held.fallback.rank, sweeps)
 
     def _fall_back(self, listens: bool) -> Steps[bool]:
         link, carrier, (rank, _, planned) = self.link, self._carrier, self.held.fallback
@@ -443,14 +448,15 @@ class Sensor:
             sweeps = yield from self._sweeper.hear_lack(planned[0].node, sweeps)
         if not carrier.cargo:  # Readings go first.
             self._forwarder.retry_in_fallback()
-        if not carrier.cargo and not (
-            messages := (yield from link.receive(self._sweeper.cells(rank, sweeps)))
-        ):
-            return False
+            opened = min(sweeps, self._sweeper.sweeps(self.held.route))
+            if not (messages := (yield from link.receive(self._fallback_cells(opened)))):
+                return False
         ways = [self._helper, *planned] if self._helper else list(planned)
         ways = self._search.ways(planned) or [way for way in ways if way.node not in self._unheard] or ways
         if carrier.cargo.reports and (role := self.held.route.role):
             self._sweeper.shun(role.parent)
+        if self._seats.planned.silent_rounds and (seat := self.held.route.seat):
+            self._sweeper.shun(seat.parent)
         # With another rank than its depth, its neighbours have others too, which it does not know.
         installed = self.held.spares if rank == self.held.depth else ()
         spares = [each for each in installed if each.node not in self._unheard]

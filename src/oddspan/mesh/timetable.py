@@ -14,10 +14,12 @@ from oddspan.site.survey import Extent
 
 RING_RANKS: Final = 32
 """A rank is a distance from the gateway, in so many parts of a hop."""
+CALM_SWEEPS: Final = 2
 USUAL_SWEEPS: Final = 3
 ROUGH_SWEEPS: Final = 6
 MOST_SWEEPS: Final = 8
-"""Of the fallback. Each costs a sensor that listens in it 22 µC."""
+"""Of the fallback. Each costs a sensor that listens in it 22 µC. All listen in the calm ones: with
+only one, a dead aggregator costs its cluster twice as many readings."""
 TRAIN_LANES: Final = 4
 """Trains that follow each other at a round's end, so that one sensor's helpers do not jam each other."""
 HELPERS_LANE: Final = 2

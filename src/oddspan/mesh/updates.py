@@ -206,6 +206,7 @@ def _read_seat(source: Reader, node: int, nest: _Nest | None) -> Seat:
 def _write_backup(out: Writer, backup: Backup, node: int, nest: _Nest | None) -> None:
     """In its parent's update, its first way is nearly always a cell of that parent."""
     out.flag(backup.fading)
+    out.flag(backup.thrifty)
     out.number(len(backup.ways), 2)
     ways, cells = backup.ways, nest.route.backup.cells[::-1] if nest else range(0)
     if nest and ways:
@@ -225,7 +226,7 @@ def _write_backup(out: Writer, backup: Backup, node: int, nest: _Nest | None) ->
 
 
 def _read_backup(source: Reader, node: int, nest: _Nest | None) -> Backup:
-    fading, count, ways = source.flag(), source.number(2), []
+    fading, thrifty, count, ways = source.flag(), source.flag(), source.number(2), []
     if nest and count and source.flag():
         cells = nest.route.backup.cells[::-1]
         if (at := source.fixed((len(cells) - 1).bit_length())) >= len(cells):
@@ -235,7 +236,7 @@ def _read_backup(source: Reader, node: int, nest: _Nest | None) -> Backup:
         ways.append(Way(node + source.signed(8), source.number(6), source.flag()))
     width = source.number()
     first, step = source.number(6) if width else 0, source.number(1) + 1 if width > 1 else 1
-    return Backup(first, step, width, tuple(ways), fading)
+    return Backup(first, step, width, tuple(ways), fading, thrifty)
 
 
 def _write_route(out: Writer, route: Route, node: int, nest: _Nest | None = None) -> None:

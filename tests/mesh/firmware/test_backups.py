@@ -1,11 +1,19 @@
 """What a failed seat costs: its values reach their own aggregator, and stay out of the fallback."""
 
 from itertools import pairwise
+from unittest.mock import patch
+
+import numpy as np
+import pytest
 
 from harness.mesh.trunks import SENSORS, cut, installed, long_strip, named, no_new_schedule
-from harness.scenes import event, played
+from harness.scenes import event, played, power
+from harness.sites import random_site
+from oddspan.mesh.collect.backups import THRIFTY_SWEEPS, Backups
+from oddspan.mesh.collect.fallback import Sweeper
 from oddspan.mesh.mac.hopping import retry_frequency
-from oddspan.mesh.timetable import Timetable
+from oddspan.mesh.sensor import Sensor
+from oddspan.mesh.timetable import CALM_SWEEPS, Timetable
 
 
 def leaves(routes):
@@ -42,3 +50,42 @@ def test_two_families_that_collide_in_a_first_try_seldom_do_so_in_each():
     tries = [[retry_frequency(node, 1000, attempt) for attempt in range(4)] for node in range(2000)]
     pairs = [(a, b) for a, b in pairwise(sorted(tries, key=lambda each: each[0])) if a[0] == b[0]]
     assert sum(a == b for a, b in pairs) < len(pairs) / 20
+
+
+@pytest.fixture
+def listens():
+    """By round and sensor: in how many slots of the backups and of the fallback it was ready to listen."""
+    counts, slots, cells = {}, Backups.slots, Sweeper.cells
+
+    def counting(method, phase):
+        def counted(side, *arguments):
+            found = method(side, *arguments)
+            counts[side._link.round, side._link.node, phase] = len(found)
+            return found
+
+        return counted
+
+    with (
+        patch.object(Sensor, "_is_quiet", lambda *_: False),
+        patch.object(Backups, "slots", counting(slots, "backups")),
+        patch.object(Sweeper, "cells", counting(cells, "fallback")),
+    ):
+        yield counts
+
+
+def test_the_fallback_is_nearly_asleep_on_a_calm_day_and_wakes_in_a_storm(tmp_path, listens):
+    site = random_site(tmp_path, "strip", 150, rounds=50, degree=12, loss=0.02)
+    played(site, event(site, 40, 0, "link_loss", -1, -1, 0.4))
+    calm, stormy = ([listens.get((at, node, "fallback"), 0) for node in range(150)] for at in (39, 49))
+    assert np.percentile(calm, 95) == CALM_SWEEPS < np.median(stormy)
+
+
+def test_a_thrifty_parent_opens_all_sweeps_of_the_backups_once_it_lacks_a_child(tmp_path, firmware, listens):
+    site = random_site(tmp_path, "strip", 150, rounds=42, degree=12, loss=0)
+    played(site)
+    routes = {node: firmware[node].held.route for node in range(150)}
+    parents = {node: route.seat.parent for node, route in routes.items() if route.seat}
+    child, parent = next((a, b) for a, b in parents.items() if b < 150 and routes[b].backup.thrifty)
+    played(site, *power(site, [child], 41, 0, "off"))
+    assert listens[40, parent, "backups"] <= len(THRIFTY_SWEEPS) * routes[parent].backup.width
+    assert listens[41, parent, "backups"] > listens[40, parent, "backups"]

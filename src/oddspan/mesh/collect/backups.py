@@ -1,8 +1,9 @@
 """The second way of a value to its aggregator: one step aside, and then up the tree of whoever took it.
 
 Parents and helpers listen in each of a few sweeps, the deepest first, so one sweep can carry cargo all the
-way. Senders that seldom need a cell share it. Some failures last for many rounds, so the last sweeps are
-opened only in cells that have lately brought cargo.
+way. Senders that seldom need a cell share it. Most sensors can afford all sweeps. The worst off are
+*thrifty*: they listen in all only while they lack values that they have just had, or in a cell that has
+lately brought cargo.
 
 A copy ends where it meets the way that its values took.
 """
@@ -22,8 +23,10 @@ from oddspan.mesh.mac.link import Link, Message
 from oddspan.mesh.routes import Backup, Way
 from oddspan.protocol.radio import Steps
 
-OPEN_SWEEPS: Final = 3
-"""Each costs a parent or a helper 22 µC a round for each cell."""
+THRIFTY_SWEEPS: Final = 0, 2, 4
+"""Each costs 22 µC a round for each cell. The last takes what the others have carried late."""
+_FOREIGN_SWEEP: Final = 2
+"""The first in which a load may go to another cluster."""
 _EXPECTING_ROUNDS: Final = 2
 """For so many after it has brought cargo, a cell is opened in all sweeps."""
 _TRIES: Final = 2
@@ -36,10 +39,10 @@ _ASIDE_SWEEPS: Final = 1.5
 
 
 class Backups:
-    __slots__ = ("_expected", "_kinds", "_link", "_parent")
+    __slots__ = ("_expected", "_kinds", "_link", "_on_failure", "_parent")
 
-    def __init__(self, link: Link, kinds: int, parent: Parent) -> None:
-        self._link, self._kinds, self._parent = link, kinds, parent
+    def __init__(self, link: Link, kinds: int, parent: Parent, on_failure: Callable[[], None]) -> None:
+        self._link, self._kinds, self._parent, self._on_failure = link, kinds, parent, on_failure
         self._expected: dict[int, int] = {}
         """The cells that have lately brought cargo, and until which round it expects more."""
 
@@ -77,6 +80,7 @@ class Backups:
                 (slot, way), key = chance, next(iter(cargo.values), -1)
                 if not (yield from hand_over(way.node, slot, 1 if backup.fading else _TRIES)):
                     failures[way] += 1
+                    self._on_failure()
                     continue
                 taken = True
                 if way != backup.ways[0]:
@@ -94,10 +98,11 @@ class Backups:
         if self._expected:
             self._expected = {cell: last for cell, last in self._expected.items() if last >= self._link.round}
             late = [cell for cell in backup.cells if cell % sweeps.step in self._expected]
+        is_thrifty = backup.thrifty and not self._parent.lacks
         slots = {
             start + cell
             for at, start in enumerate(sweeps)
-            for cell in (backup.cells if at < OPEN_SWEEPS else late)
+            for cell in (late if is_thrifty and at not in THRIFTY_SWEEPS else backup.cells)
         }
         return sorted(each for each in slots if each < until)
 
@@ -107,7 +112,7 @@ class Backups:
         other's."""
         link, sweeps, chances = self._link, self._link.timetable.backup_sweeps, []
         for row, (way, count) in enumerate(failures.items()):
-            slots = (start + way.slot for start in sweeps[(OPEN_SWEEPS - 1) * way.foreign :])
+            slots = (start + way.slot for start in sweeps[_FOREIGN_SWEEP * way.foreign :])
             if (
                 slot := next((each for each in slots if link.now <= each < link.timetable.backups.stop), None)
             ) is not None:

@@ -9,6 +9,8 @@
 5. A first try keeps its frequency until it fails, and then takes that of its retry. Both ends see the
    failure, so they need not talk of it. If they ever differ, the next first try fails, and they agree again.
 6. An end that has lately lost many frames is in a *storm*, and uses all its tries unasked.
+7. A round that is too short for a second sweep has no echo. Each family is confirmed twice, and a child that
+   has heard nothing tries again unasked.
 
 journal/mesh-cells.md has the gain of each rule.
 """

@@ -118,7 +118,7 @@ class Child:
         return self._load is not None or bool(self._flags & MORE)
 
     @property
-    def _is_stormy(self) -> bool:
+    def is_stormy(self) -> bool:
         return self._losses > _STORMY_LOSSES or self._stormy >= self._link.round
 
     def open(self, seat: Seat) -> int:
@@ -156,7 +156,7 @@ class Child:
         parent."""
         link, (parent, family, first, _) = self._link, seat
         is_last, receipt = link.timetable.is_last_sweep(shift + family.start), CellReceipt.UNCONFIRMED
-        sends = self._failed or (not quiet and (bool(self._flags & MORE) or self._is_stormy))
+        sends = self._failed or (not quiet and (bool(self._flags & MORE) or self.is_stormy))
         load, known, payloads = self._pack(seat, shift, cargo, flags)
         count, is_sent = len(load.values), bool(shift) and not quiet
         for attempt in range(family.tries):
@@ -174,7 +174,7 @@ class Child:
                 yield SEND, link.base + start + index, on, parent, payload, False
                 is_sent, self.is_lacked = True, False
             # Silence after a first try most likely means that the echo will confirm it.
-            stays = self._is_stormy or ((is_last or self._failed) and attempt < RETRIES)
+            stays = self.is_stormy or ((is_last or self._failed) and attempt < RETRIES)
             stays &= attempt + 1 < family.tries and self.silent_rounds <= ABSENT_ROUNDS * (not quiet)
             cells = [end << 4 | retry_frequency(parent, link.base + shift + family.confirmation(0), attempt)]
             if not (stays or shift or quiet) and end < self._echo >> 4 < link.timetable.late_sweep:
@@ -194,7 +194,7 @@ class Child:
             elif not stays:
                 break
             else:
-                sends = self._is_stormy
+                sends = self.is_stormy or not link.timetable.late_sweep
                 # Two that had no answer in the last round may have collided.
                 yields = self.silent_rounds > 1 and draw(2, link.node, link.base + end)
                 if is_last and (first or not sends) and not yields:

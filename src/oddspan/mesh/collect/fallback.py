@@ -4,9 +4,10 @@ A sensor listens in its fallback cell once in each sweep, for anyone. One that h
 until one acknowledges: the best first, and then whichever listens soonest. Cells come in the order of their
 ranks, so a sweep can carry cargo all the way, and only a step back costs a sweep.
 
-One cell in each of a few sweeps is enough for a stray value. A sensor that has had more is *busy*, and
-listens several times in every sweep. All ways meet at the gateway's neighbours, so the gateway tells those
-how much it still lacks.
+Listening follows trouble. A sensor that knows of none listens only in the first two sweeps, which is enough
+for most stray values. One that has had cargo, has failed in the backups or is in a storm is *alert*, and
+listens in all that its route has. One that has had much is *busy*, and listens several times in every sweep.
+All ways meet at the gateway's neighbours, so the gateway tells those how much it still lacks.
 
 A neighbour of the gateway whose own link fails has few ways that lead on. Its cargo is then *stranded*, and
 goes to whichever of the gateway's other neighbours, its *spares*, listens next. It bears a *trail* of those
@@ -23,8 +24,8 @@ from oddspan.mesh.collect.cargo import Cargo
 from oddspan.mesh.mac import frames
 from oddspan.mesh.mac.hopping import draw
 from oddspan.mesh.mac.link import Link, Message
-from oddspan.mesh.routes import Neighbour
-from oddspan.mesh.timetable import MOST_SWEEPS, USUAL_SWEEPS
+from oddspan.mesh.routes import Neighbour, Route
+from oddspan.mesh.timetable import CALM_SWEEPS, MOST_SWEEPS, USUAL_SWEEPS
 from oddspan.protocol.radio import BROADCAST, Steps
 
 _BUSY_CELLS: Final = 5
@@ -94,6 +95,7 @@ def _keys(cargo: Cargo) -> Iterator[object]:
 
 class Sweeper:
     __slots__ = (
+        "_alert",
         "_busy",
         "_dead_ends",
         "_had",
@@ -107,8 +109,8 @@ class Sweeper:
 
     def __init__(self, link: Link) -> None:
         self._link = link
-        self._busy = self._warned = -1
-        """The last round in which it is busy, and the last in which it listens in all sweeps."""
+        self._busy = self._warned = self._alert = -1
+        """The last round in which it is busy, in which it listens in the most sweeps, and is alert."""
         self._had = -1, 0
         """The last round in which it had messages, and how many."""
         self._dead_ends: dict[int, int] = {}
@@ -133,7 +135,17 @@ class Sweeper:
 
     @property
     def is_busy(self) -> bool:
-        return self._link.round <= max(self._busy, self._warned)
+        """Whether it listens more than on a calm day."""
+        return self._link.round <= max(self._busy, self._warned, self._alert)
+
+    def alert(self) -> None:
+        """In this round and the next."""
+        self._alert = self._link.round + 1
+
+    def sweeps(self, route: Route) -> int:
+        """In how many it listens until something comes. A schedule that expects failures opens them all."""
+        is_wary = route.sweeps == MOST_SWEEPS and (route.schedule[1] < 0 or not route.backup.fading)
+        return route.sweeps if is_wary or self.is_busy else CALM_SWEEPS
 
     def cells(self, rank: int, sweeps: int) -> range | list[int]:
         timetable = self._link.timetable
@@ -165,7 +177,7 @@ class Sweeper:
         self._dead_ends = {
             node: at for node, at in self._dead_ends.items() if link.round < at + _DEAD_END_ROUNDS
         }
-        listening = max(USUAL_SWEEPS, sweeps)
+        listening = sweeps if sweeps == MOST_SWEEPS else CALM_SWEEPS
         planned = {way.node for way in ways}
         every = [*ways, *(each for each in spares if each.node not in planned)]
         self._silent = {way.node: self._silent[way.node] for way in every if way.node in self._silent}
@@ -224,6 +236,7 @@ class Sweeper:
         if not (messages := [each for each in messages if each.kind != frames.PARCEL]):
             return
         link, senders = self._link, {each.sender for each in messages}
+        self.alert()
         self._had = link.round, len(messages) + self._had[1] * (self._had[0] == link.round)
         if self._had[1] >= _BUSY_MESSAGES or any(len(each.body) >= _BUSY_BYTES for each in messages):
             self._busy = self._warned = link.round + 1
@@ -242,7 +255,7 @@ class Sweeper:
         self._takers = {}
 
     def shun(self, node: int) -> None:
-        """For this round, as it has just failed to take the cargo on the trunk."""
+        """For this round, as it has just failed to take the cargo as a parent."""
         self._dead_ends.setdefault(node, self._link.round + 1 - _DEAD_END_ROUNDS)
 
     def has_failed(self, way: Neighbour) -> bool:
@@ -312,6 +325,9 @@ class Sweeper:
             spread = min(_GATEWAY_SPREAD << failures, (timetable.fallback_end(MOST_SWEEPS) - start) // 3)
             slot = start + luck % max(_GATEWAY_SPREAD, spread)
             return slot if slot < timetable.fallback_end(MOST_SWEEPS) else None
+        calm = [each for each in timetable.fallback_cells(way.rank, CALM_SWEEPS) if each >= link.now]
+        if calm and not is_busy:  # Only these are sure to be open.
+            return calm[0]
         if failures % 2 or (is_busy and not failures):
             cells = [each for each in self._comb(way.rank) if each >= link.now][:3]
         else:

@@ -80,6 +80,7 @@ class Parent:
     __slots__ = (
         "_doubts",
         "_echo",
+        "_had",
         "_is_moving",
         "_kinds",
         "_known",
@@ -114,6 +115,7 @@ class Parent:
     def move(self) -> None:
         """To other children."""
         self._rolls: dict[Family, _Roll] = {}
+        self._had = 0
         self._told, self._doubts = 0, 0.0
         """The echo that they should know, and how many have lately missed it."""
 
@@ -124,6 +126,15 @@ class Parent:
     def has_heard(self, node: int) -> bool:
         """In this round."""
         return self._round == self._link.round and node in self._received
+
+    @property
+    def lacks(self) -> bool:
+        """Whether fewer values have come in this round than in the last."""
+        return self._round == self._link.round and sum(map(len, self._received.values())) < self._had
+
+    @property
+    def is_stormy(self) -> bool:
+        return any(each.is_stormy for each in self._rolls.values())
 
     def note_copy(self) -> None:
         """A child has sent its values again by the backups, so it has had no answer either."""
@@ -152,6 +163,7 @@ class Parent:
     ) -> None:
         """Begin a round."""
         link, self._known = self._link, self._received
+        self._had = sum(map(len, self._known.values())) if self._rolls else 0
         if self._round + 1 != link.round:
             self._known = {}
             self.move()
@@ -203,7 +215,8 @@ class Parent:
                     link.now = end + 1
                     yield SEND, link.base + end, on, roll.to, word.encode(link.round), False
                 repeats = 1 if came else repeats + 1
-            if (owes := stormy and repeats < _STORMY_CONFIRMATIONS) or awaits:
+            unasked = _STORMY_CONFIRMATIONS if stormy else 2 * (not link.timetable.late_sweep)
+            if (owes := repeats < unasked) or awaits:
                 continue
             if (
                 not is_last

@@ -75,6 +75,10 @@ class Seats:
         """Whether a foster parent has confirmed it in this round."""
         return bool(self.seat and self.child is self._foster and self._foster.rounds)
 
+    @property
+    def is_stormy(self) -> bool:
+        return self.child.is_stormy or self.parent.is_stormy
+
     def route(self, route: Route) -> Route:
         """As adoptions have changed it."""
         if not (self.seat or self._adopted):
@@ -146,7 +150,8 @@ class Seats:
                 self._heard_rounds, self._failed_rounds = 0, _ORPHAN_ROUNDS - 1
             elif not confirmed:
                 self._leave(self.seat)
-        if self._failed_rounds >= _ORPHAN_ROUNDS and state in CONFIRMING:
+        # With one sweep, sound seats fail twice running too, and each vain proposal costs a round.
+        if self._failed_rounds >= _ORPHAN_ROUNDS and state in CONFIRMING and self._link.timetable.late_sweep:
             cargo.proposal = self._propose(planned, len(cargo.values))
 
     def _leave(self, seat: Seat) -> None:

@@ -6,7 +6,7 @@ from typing import Final
 
 import numpy as np
 
-from oddspan.mesh.collect.backups import OPEN_SWEEPS
+from oddspan.mesh.collect.backups import THRIFTY_SWEEPS
 from oddspan.mesh.planner import trunk
 from oddspan.mesh.planner.cells import windows
 from oddspan.mesh.planner.clusters import Forest
@@ -29,6 +29,8 @@ _SPARED_EXCESS: Final = -3.0
 """From this price on, a helper's wear counts."""
 _RESTING_PART: Final = 40
 """The dearest sensor in so many, if it has no children, helps only those that have no other helper."""
+_THRIFTY_PART: Final = 20
+"""The dearest sensor in so many is thrifty, and so is the trunk."""
 _LEAST_FAILING: Final = 0.002
 """Links and parents die, and an orphan is adopted only after two rounds."""
 _LASTING_PART: Final = 0.2
@@ -95,7 +97,9 @@ def choose(
             for each in above
         )
         backups[node] = backups[node]._replace(ways=tuple(ways))
-    return backups, IDLE_LISTEN_UC * OPEN_SWEEPS * np.array([each.width for each in backups], float)
+    for node in {*np.argsort(-excess, kind="stable")[: graph.size // _THRIFTY_PART].tolist(), *tree}:
+        backups[node] = backups[node]._replace(thrifty=not doubted)
+    return backups, IDLE_LISTEN_UC * len(THRIFTY_SWEEPS) * np.array([each.width for each in backups], float)
 
 
 def _cells(
