@@ -7,6 +7,7 @@ sends its own, or its links would seem to have lost them.
 """
 
 import zlib
+from array import array
 from bisect import bisect_left
 from collections.abc import Sequence
 from functools import lru_cache
@@ -25,6 +26,12 @@ tell."""
 DEAD: Final = len(GRADES) - 1
 _EDGES: Final = (0.5, 1.5, 2.5, 4.5, 8.5, 14.5)
 _LEAST_PROBES: Final = 3
+_BAND: Final = 0b1111
+"""Interference and notches take neighbouring frequencies, as one channel of Wi-Fi takes four."""
+_BAD_BAND_PROBES: Final = 3
+"""So many that are lost in one band, and more than in all others, are seldom chance."""
+_HOPPING_PART: Final = 0.25
+"""Of a link's frames. The others keep to frequencies that work, and so a bad band costs only this part."""
 
 
 class Probing:
@@ -42,13 +49,13 @@ class Probing:
 
 
 class Census:
-    """One node's counts, by its list of neighbours."""
+    """The frequencies on which one node has listened for each neighbour, and heard it, as bits."""
 
     __slots__ = ("_heard", "_neighbours", "_tried")
 
     def __init__(self, neighbours: Sequence[int]) -> None:
         self._neighbours = neighbours
-        self._tried, self._heard = bytearray(len(neighbours)), bytearray(len(neighbours))
+        self._tried, self._heard = array("H", [0] * len(neighbours)), array("H", [0] * len(neighbours))
 
     def take_part(self, link: Link) -> Steps[None]:
         (first, length), tried = _stretches(link), self._tried
@@ -58,7 +65,9 @@ class Census:
             rows: dict[int, int] = {}
             for row, cells in enumerate(probes):
                 slot = cells[probe] >> 4
-                if slot >= link.now and (slot not in rows or tried[row] < tried[rows[slot]]):
+                if slot >= link.now and (
+                    slot not in rows or tried[row].bit_count() < tried[rows[slot]].bit_count()
+                ):
                     rows[slot] = row
             rows.pop(own >> 4, None)
             due = sorted([probes[row][probe] for row in rows.values()])
@@ -76,15 +85,18 @@ class Census:
                 yield from link.run_tasks(link.next_task() + 1)
 
     def _listen(self, link: Link, cells: list[int], rows: dict[int, int]) -> Steps[None]:
-        for slot, sender, to, _ in (yield LISTEN_ALL, link.base, cells):
-            row = rows[slot - link.base]
-            self._heard[row] += sender == self._neighbours[row] and to == BROADCAST
+        frames = yield LISTEN_ALL, link.base, cells
+        senders = {slot - link.base: sender for slot, sender, to, _ in frames if to == BROADCAST}
         for cell in cells:
-            self._tried[rows[cell >> 4]] += 1
+            row, bit = rows[cell >> 4], 1 << cell % FREQUENCIES
+            self._tried[row] |= bit
+            self._heard[row] |= bit * (senders.get(cell >> 4) == self._neighbours[row])
         link.now = (cells[-1] >> 4) + 1
 
     def unheard(self) -> frozenset[int]:
-        counts = zip(self._neighbours, self._tried, self._heard, strict=True)
+        counts = zip(
+            self._neighbours, *(map(int.bit_count, each) for each in (self._tried, self._heard)), strict=True
+        )
         return frozenset(
             node for node, tried, heard in counts if tried >= _LEAST_PROBES and 2 * heard < tried
         )
@@ -92,11 +104,22 @@ class Census:
     def report(self) -> bytes:
         out = Writer()
         out.fixed(fingerprint(self._neighbours), 8)
-        out.fixed(min(15, sum(self._tried) // max(1, len(self._tried))), 4)
+        out.fixed(min(15, sum(map(int.bit_count, self._tried)) // max(1, len(self._tried))), 4)
         for tried, heard in zip(self._tried, self._heard, strict=True):
-            lost = FREQUENCIES * (tried - heard) / max(1, tried)
-            out.number(bisect_left(_EDGES, lost) if tried >= _LEAST_PROBES else len(GRADES))
+            is_known = tried.bit_count() >= _LEAST_PROBES
+            out.number(bisect_left(_EDGES, probes_lost(tried, heard)) if is_known else len(GRADES))
         return out.to_bytes()
+
+
+def probes_lost(tried: int, heard: int) -> float:
+    """Of 16, on the frequencies that the link would use."""
+    lost = tried & ~heard
+    count = lost.bit_count()
+    if count >= _BAD_BAND_PROBES:
+        banded = max((lost >> low & _BAND).bit_count() for low in range(FREQUENCIES))
+        if banded >= _BAD_BAND_PROBES and 2 * banded > count:
+            return FREQUENCIES * (count - (1 - _HOPPING_PART) * banded) / tried.bit_count()
+    return FREQUENCIES * count / tried.bit_count()
 
 
 def _stretches(link: Link) -> tuple[int, int]:

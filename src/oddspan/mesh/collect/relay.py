@@ -52,8 +52,13 @@ class _Turn(NamedTuple):
     gap: int
     times: TrunkPass
 
-    def dues(self, branches: Iterable[Branch]) -> dict[int, int]:
-        return {node: self.times.due(self.lead + gap) for node, gap in branches}
+    def appoint(self, link: Link, branches: Iterable[Branch]) -> dict[int, int]:
+        """For its own report, and for those of its branches. Returns when each of theirs is due."""
+        dues = {node: self.times.due(self.lead + gap) for node, gap in branches}
+        link.appoint(link.node, self.to, self.times.due(self.lead))
+        for node, due in dues.items():
+            link.appoint(node, link.node, due)
+        return dues
 
 
 def _key_of(report: Report) -> tuple[frozenset[int], QuestionId]:
@@ -220,7 +225,7 @@ class Relay:
         self.plan = plan or self.plan
         if call.question or call.final:
             self._call, self._asked = _Turn(sender, call.lead, call.gap, times), call.number
-            self._late, self._promised, self._passed = self._call.dues(branches), set(), set()
+            self._late, self._promised, self._passed = self._call.appoint(link, branches), set(), set()
             self._callers = set()
             if self._sending:  # It is of no more use, and would hold up the answer.
                 self._sending.slots = ()
@@ -273,15 +278,13 @@ class Relay:
         """Returns whether its parent took the report. While it awaits a late child it keeps these `cells`."""
         link = self._link
         link.tasks += (self._offers,)
-        start = link.timetable.backups.stop
-        end = max(link.timetable.trunk_end, start + role.span)  # A deputy's trunk crosses several meshes.
-        times = TrunkPass.between(start, end, role.span, self.stretch)
+        times = trunk.standing_times(link.timetable, role.span, self.stretch)
         # The gateway awaits a lacking branch for so long anyway, and giving up splits the pass.
         patience = link.timetable.fallback_end(MOST_SWEEPS) - trunk.late_end(link, times)
         times = times.extended(max(patience * self._is_measured, detours.period(link.timetable)), role.span)
         turn = self._standing = _Turn(role.parent, role.lead, role.gap, times)
         doubtful = self._doubtful
-        self._late = turn.dues(role.children)
+        self._late = turn.appoint(link, role.children)
         overlong = link.timetable.is_overrun_by(role.span)  # Its reports then come after the fallback.
         if overlong and self._is_doubted(role):
             yield from self._show_itself(turn, cells)
@@ -305,12 +308,16 @@ class Relay:
         self._overdue = taken and self._cargo.note_bytes > _RIDING_BYTES
         if self.eager and not self._last:
             end = trunk.call_due(link.timetable.fallback_end(self._route.sweeps), role.lead)
-            self._offers.cells = trunk.call_beats(
-                link, link.node, trunk.call_due(self._next_due(), role.lead), end
-            )
+            self._offers.cells = self._call_beats(trunk.call_due(self._next_due(), role.lead), end)
             if not self._cargo:
                 self.unpack((yield from link.receive(sorted({*self._offers.cells, *cells}), for_time=True)))
         return taken
+
+    def _call_beats(self, due: int, until: int) -> range:
+        link = self._link
+        if role := self._route.role:
+            link.appoint(role.parent, link.node, due)
+        return trunk.call_beats(link, link.node, due, until)
 
     def _is_doubted(self, role: TrunkRole) -> bool:
         """Whether its parent may have lacked it for so long that it listens only when the report is due."""
@@ -361,9 +368,7 @@ class Relay:
                     yield from self._send_up(self._standing)
                     continue
             due = trunk.call_due(self._due, self._lead or lead)
-            beats = trunk.call_beats(
-                link, link.node, due, link.end if self._asked or self._due > start else until
-            )
+            beats = self._call_beats(due, link.end if self._asked or self._due > start else until)
             if not (messages := (yield from link.receive(beats, for_time=True))):
                 if self._asked:  # Its answer may still be on offer to its parent.
                     yield from link.run_tasks(link.end)

@@ -20,6 +20,7 @@ from oddspan.mesh.mac.hopping import beats_of, draw
 from oddspan.mesh.mac.link import Link, Message, Outgoing
 from oddspan.mesh.recorder import SUMMONS_BYTES
 from oddspan.mesh.routes import NOTICE_BYTES, Branch, ScheduleNotice, TrunkRole
+from oddspan.mesh.timetable import Timetable
 
 EVEN: Final = 4
 """The stretch that leaves gaps as they are. A pass with longer summaries has a greater one."""
@@ -163,6 +164,12 @@ class Call(NamedTuple):
         return call._replace(forget=forget, only=only, outdated=outdated)
 
 
+def standing_times(timetable: Timetable, span: int, stretch: int) -> TrunkPass:
+    start = timetable.backups.stop
+    end = max(timetable.trunk_end, start + span)  # A deputy's trunk crosses several meshes.
+    return TrunkPass.between(start, end, span, stretch)
+
+
 def call_beats(link: Link, node: int, due: int, until: int) -> range:
     return beats_of(node, link.timetable.beat, max(due, link.now), min(until, link.end))
 
@@ -211,6 +218,7 @@ class Offers:
         for node, gap in branches:
             own = call._replace(lead=call.lead + gap, gap=gap)
             slots = call_beats(link, node, call_due(start, own.lead), until)
+            link.appoint(link.node, node, call_due(start, own.lead))
             body = own.encode(link.node, link.round)
             if node in doubtful:
                 self.outgoing.append(link.prepare(node, frames.CALL, body, slots[:_DOUBTFUL_STARTS], 1))

@@ -24,7 +24,7 @@ from oddspan.mesh.notes import ClusterRoster
 from oddspan.mesh.planner import escorts
 from oddspan.mesh.planner.spines import SPINE_BYTES
 from oddspan.mesh.planner.trunk import Traffic, usual_bytes
-from oddspan.mesh.routes import Route, ScheduleNotice, TrunkRole
+from oddspan.mesh.routes import Branch, Route, ScheduleNotice, TrunkRole
 from oddspan.mesh.timetable import USUAL_SWEEPS
 from oddspan.protocol.radio import Steps
 
@@ -142,12 +142,19 @@ class Collector:
         yield from self.listen(timetable.backups.stop)
         self._awaited = {child.node for child in self.feeders.branches(Reach.SILENT)}
         self.direct = frozenset(self.cargo.values)
+        self._appoint(
+            trunk.standing_times(timetable, self._span, self.stretch), self.feeders.branches(Reach.SILENT)
+        )
         while self._awaited and (
             messages := (yield from link.receive(range(link.now, timetable.trunk_end - 1)))
         ):
             self._unpack(messages)
         self.file()
         self.stretch = self._stretch(self.stretch)
+
+    def _appoint(self, times: TrunkPass, branches: Iterable[Branch]) -> None:
+        for node, gap in branches:
+            self._link.appoint(node, self._link.node, times.due(gap))
 
     def listen(self, until: int, enough: Callable[[], bool] = lambda: False) -> Steps[None]:
         link = self._link
@@ -312,6 +319,7 @@ class Collector:
             trunk.late_end(link, times),
         )
         self._offers.make(link, call, branches, self.call_due, times.limit(0))
+        self._appoint(times, branches)
         self._awaited, self._unsent = {each.node for each in branches}, None
         wanted = (only or self._called(unheard)) - self._given_up - self.dropped
 

@@ -302,4 +302,6 @@ class Envelopes:
 def open_round(link: Link, route: Route) -> None:
     link.detours, link.woken, link.reached = route.detours, 0, {}
     link.fading = route.backup.fading or route.schedule[1] < 0
+    role = route.role
+    link.keep_frequencies((role.parent, *(node for node, _ in role.children)) if role else ())
     link.tasks += (Envelopes(link, route),)

@@ -5,6 +5,14 @@ has one, it sends the other fragments in a *run*, without any. The receiver answ
 what it lacks, and the next run brings that. The receiver stays a little longer, since its last word may be
 lost and the sender would then turn to another way.
 
+A node listens on a sequence of all 16 frequencies, which anyone can work out. Two rules keep exchanges off
+the frequencies that are bad for their link, with no list that could go stale:
+
+1. A message of several frames stays on the frequency on which it began, as that has just worked.
+2. Neighbours on the trunk have an *appointment* in the slot in which a message is due. It is on the frequency
+   of their last exchange. If that has turned bad, or one has forgotten it, they meet in a later slot of the
+   sequence, and so agree on a new one.
+
 A node is in one phase of the round at a time. A duty that must not wait for that phase to end is a *task*,
 which the link serves in the slots that the phase leaves free.
 
@@ -19,7 +27,7 @@ from itertools import chain
 from typing import Final, NamedTuple, Protocol
 
 from oddspan.mesh.mac import frames
-from oddspan.mesh.mac.hopping import cells, frequency
+from oddspan.mesh.mac.hopping import beats_of, cells, frequency
 from oddspan.mesh.routes import Detour
 from oddspan.mesh.timetable import CENSUS_ROUNDS, Timetable, last_census
 from oddspan.protocol.radio import BROADCAST, LISTEN, MAX_PAYLOAD, SEND, TAKE_TIME, Frame, Steps
@@ -33,6 +41,9 @@ _MOST_MISSES: Final = 6
 """In a row, in the middle of a message. More ride out heavier loss, and cost more when a link has died."""
 _UNSURE_RUN: Final = 3
 """A run is so short after one that got no tally, as the receiver may have gone or may have everything."""
+_SURE_RUN: Final = 8
+"""At an appointment, a message of so many frames is one run. A longer one would waste more if it failed than
+the first frame's acknowledgement costs."""
 _STAY_SLOTS: Final = 2
 """After a whole message. With one, a trunk of 25 hops would send a needless copy in every eighth round.
 It stays one more for each frame that the exchange has lost."""
@@ -121,9 +132,11 @@ class LinkTask(Protocol):
 
 class Link:
     __slots__ = (
+        "_appointments",
         "_fragments",
         "_heard",
         "_inbox",
+        "_kept",
         "_serials",
         "_whole",
         "base",
@@ -157,6 +170,10 @@ class Link:
         self._fragments: dict[tuple[int, int], dict[int, bytes]] = {}
         self._whole: set[tuple[int, int]] = set()
         """These two are by a message's sender and number, so that a repeat is not taken for another."""
+        self._kept: dict[int, int | None] = {}
+        """The frequency of its last exchange with each neighbour on the trunk."""
+        self._appointments: dict[tuple[int, int], int] = {}
+        """By receiver and slot: the neighbour at the other end."""
         self.tasks: tuple[LinkTask, ...] = ()
         """They end with the round."""
         self.detours: tuple[Detour, ...] = ()
@@ -182,8 +199,8 @@ class Link:
         """Go to a slot that counts from round 0."""
         self.round, self.now = divmod(slot, self.timetable.round_slots)
         self.base, self.tasks, self.is_asked = slot - self.now, (), False
-        if self._serials or self._whole or self._fragments:
-            self._serials, self._fragments, self._whole = {}, {}, set()
+        if self._serials or self._whole or self._fragments or self._appointments:
+            self._serials, self._fragments, self._whole, self._appointments = {}, {}, set(), {}
             self._inbox, self.stuck = [], []
 
     @property
@@ -200,14 +217,41 @@ class Link:
             self.synced = self.round
             yield (TAKE_TIME,)
 
-    def listen(self, owner: int, slots: Sequence[int]) -> Steps[Frame | None]:
-        """The first frame on `owner`'s frequencies, in those of these rising slots that are still to come."""
+    def keep_frequencies(self, neighbours: Iterable[int]) -> None:
+        self._kept = {node: self._kept.get(node) for node in neighbours}
+
+    def appoint(self, sender: int, receiver: int, due: int) -> None:
+        """Both call this. The appointment is in the receiver's first beat from that slot on."""
+        slot = beats_of(receiver, self.timetable.beat, due, due).start
+        self._appointments[receiver, slot] = sender if receiver == self.node else receiver
+
+    def _appointed(self, receiver: int, slot: int) -> int | None:
+        """The frequency, if there is an appointment and its link has one."""
+        return self._kept.get(self._appointments.get((receiver, slot), BROADCAST))
+
+    def _frequency(self, receiver: int, slot: int) -> int:
+        kept = self._appointed(receiver, slot)
+        return frequency(receiver, self.base + slot) if kept is None else kept
+
+    def _note_frequency(self, neighbour: int, on: int) -> None:
+        if neighbour in self._kept:
+            self._kept[neighbour] = on
+
+    def listen(self, owner: int, slots: Sequence[int], on: int | None = None) -> Steps[Frame | None]:
+        """The first frame in those of these rising slots that are still to come.
+
+        It listens on `owner`'s frequencies, unless it is told `on` which.
+        """
         if slots and slots[0] < self.now:
             slots = slots[bisect_left(slots, self.now) :]
         if not slots:
             return None
+        wanted = cells(owner, self.base, slots) if on is None else [slot << 4 | on for slot in slots]
+        for receiver, slot in self._appointments if on is None else ():
+            if receiver == owner == self.node and slot in slots:
+                wanted[slots.index(slot)] = slot << 4 | self._frequency(owner, slot)
         frame, self._heard = self._heard, None
-        frame = frame or (yield LISTEN, self.base, cells(owner, self.base, slots))
+        frame = frame or (yield LISTEN, self.base, wanted)
         self.now = (frame[0] - self.base if frame else slots[-1]) + 1
         return frame
 
@@ -273,13 +317,16 @@ class Link:
         to, left, end = message.to, message.unacknowledged, self.timetable.round_slots
         tries, self.now, met = message.burst, slot, False
         message.starts, message.tried = message.starts + 1, slot
+        on, is_long = self._frequency(to, slot), len(message.payloads) > 1
+        is_sure = self._appointed(to, slot) is not None and len(left) <= _SURE_RUN
         while left and tries and self.now < end:
-            if met and len(left) > 1 and self.now + len(left) < end:
-                heard = yield from self._run(message)
+            if (met or (is_sure and self.now == slot)) and len(left) > 1 and self.now + len(left) < end:
+                heard = yield from self._run(message, on)
             else:
+                on = on if is_long else self._frequency(to, self.now)
                 at, self.now = self.base + self.now, self.now + 1
-                tail = bytes([_ALONE if message.answered else _UNANSWERED] * (len(message.payloads) > 1))
-                if heard := (yield SEND, at, frequency(to, at), to, left[0] + tail, True):
+                tail = bytes([_ALONE if message.answered else _UNANSWERED] * is_long)
+                if heard := (yield SEND, at, on, to, left[0] + tail, True):
                     left.popleft()
                 else:
                     left.rotate(-1)
@@ -287,20 +334,21 @@ class Link:
             if heard:
                 tries, met, message.answered = _MOST_MISSES, True, True
                 message.heard = self.now
+                self._note_frequency(to, on)
                 if for_time:
                     yield from self.take_time()
         message.silent = 0 if met else message.silent + 1
         if not left:
             self._serials[to] = self._serials[to][0], b""
 
-    def _run(self, message: Outgoing) -> Steps[bool]:
+    def _run(self, message: Outgoing, on: int) -> Steps[bool]:
         """Returns whether a tally has shown progress."""
         to, left = message.to, message.unacknowledged
         for following in reversed(range(min(len(left), _UNSURE_RUN if message.unsure else _ALONE))):
             at, self.now = self.base + self.now, self.now + 1
-            yield SEND, at, frequency(to, at), to, left[0] + bytes((following,)), False
+            yield SEND, at, on, to, left[0] + bytes((following,)), False
             left.rotate(-1)
-        frame = yield from self.listen(to, (self.now,))
+        frame = yield from self.listen(to, (self.now,), on)
         head = bytes((frames.CONFIRMATION | left[0][0] & frames.DETAIL,))
         message.unsure = not frame or (*frame[1:3], frame[3][:1]) != (to, self.node, head)
         if not frame or message.unsure:
@@ -363,8 +411,13 @@ class Link:
     def follow(self, frame: Frame | None, for_time: bool = False) -> Steps[list[Message]]:
         """Stay with the exchange that this frame has begun."""
         messages, end, lost, repeats = [], self.timetable.round_slots, 0, 0
+        held: int | None = None
+        """The frequency to which a long message holds it."""
         while frame and frame[2] == self.node and len(frame[3]) > 1 and frame[3][0] >= frames.DETOUR:
             sender, payload, since = frame[1], frame[3], self.now
+            on = self._frequency(self.node, since - 1) if held is None else held
+            held = on if payload[0] >= frames.FRAGMENT else None
+            self._note_frequency(sender, on)
             if for_time or _begins_a_detoured_call(payload):
                 yield from self.take_time()
             name = sender, payload[0] & frames.DETAIL
@@ -383,33 +436,26 @@ class Link:
                 and payload[-1] < _ALONE
                 and since + payload[-1] < end
             ):
-                frame = yield from self._hear(range(since, since + payload[-1]))
+                frame = yield from self._hear(range(since, since + payload[-1]), on)
                 if not frame:
                     lost, since = lost + payload[-1], self.now + 1
-                    yield from self._tally(name, payload[2])
+                    yield from self._tally(name, payload[2], on)
             stay = _MOST_MISSES if name in self._fragments else min(_MOST_MISSES, _STAY_SLOTS + lost)
-            frame = frame or (yield from self._hear(range(self.now, min(end, self.now + stay))))
+            frame = frame or (yield from self._hear(range(self.now, min(end, self.now + stay)), held))
             lost += self.now - since - 1
         return messages
 
-    def _hear(self, slots: range) -> Steps[Frame | None]:
-        while (frame := (yield from self.listen(self.node, slots))) and frame[2] != self.node:
+    def _hear(self, slots: range, on: int | None) -> Steps[Frame | None]:
+        while (frame := (yield from self.listen(self.node, slots, on))) and frame[2] != self.node:
             pass
         return frame
 
-    def _tally(self, name: tuple[int, int], count: int) -> Steps[None]:
+    def _tally(self, name: tuple[int, int], count: int, on: int) -> Steps[None]:
         held = range(count) if name in self._whole else self._fragments.get(name, ())
         lacking = sum(1 << index for index in range(count) if index not in held)
         body = lacking.to_bytes(-(-lacking.bit_length() // 8), "little")
         at, self.now = self.base + self.now, self.now + 1
-        yield (
-            SEND,
-            at,
-            frequency(self.node, at),
-            name[0],
-            bytes((frames.CONFIRMATION | name[1],)) + body,
-            False,
-        )
+        yield SEND, at, on, name[0], bytes((frames.CONFIRMATION | name[1],)) + body, False
 
     def _assemble(self, sender: int, payload: bytes) -> Message | None:
         kind, serial, body = payload[0] & frames.KIND, payload[0] & frames.DETAIL, payload[1:]
