@@ -19,7 +19,7 @@ from oddspan.detect.bits import Reader, Writer
 from oddspan.errors import DecodeError
 from oddspan.mesh.mac import frames
 from oddspan.mesh.mac.hopping import SLOW_BEAT, beats_of, draw
-from oddspan.mesh.mac.link import Link, Message, Outgoing
+from oddspan.mesh.mac.link import STORM_STARTS, Link, Message, Outgoing
 from oddspan.mesh.routes import Detour, Route
 from oddspan.mesh.timetable import Timetable
 
@@ -34,8 +34,7 @@ _AWAKE_PERIODS: Final = 2
 _DIRECT_STARTS: Final = 3
 """A message is stuck once so many in a row have failed."""
 _FADE_STARTS: Final = 2
-_STORM_STARTS: Final = 7
-"""It backs off after so many where links fade, and elsewhere. At a loss of 50% all those fail once in 30."""
+"""It backs off after so many where links fade."""
 _MOST_ENVELOPES: Final = 6
 """An escort holds so many beside the newest, and only one of several frames."""
 _HOP_BEATS: Final = 5
@@ -108,6 +107,7 @@ class Guarded(Outgoing):
         "_body",
         "_copies",
         "_heads",
+        "_is_fading",
         "_kind",
         "_link",
         "_past",
@@ -130,6 +130,7 @@ class Guarded(Outgoing):
         direct = link.prepare(to, kind, body, slots)
         super().__init__(to, direct.payloads, direct.slots)
         self._link, self._kind, self._body, self._past = link, kind, body, past
+        self._is_fading = link.fading or link.may_be_dead(to)
         self._heads = {to: kind | int.from_bytes(direct.payloads[0][:1]) & frames.DETAIL}
         self._ways = [way for way in link.detours if to in (way.neighbour, way.nodes[-1])]
         self._wakes: dict[Detour, Outgoing] = {}
@@ -148,12 +149,12 @@ class Guarded(Outgoing):
 
     @property
     def _keen_starts(self) -> int:
-        return _FADE_STARTS if self._link.fading else _STORM_STARTS
+        return _FADE_STARTS if self._is_fading else STORM_STARTS
 
     @property
     def burst(self) -> int:
         """A receiver that has heard one fragment stays for the others, even if it is not heard itself."""
-        if self.silent >= self._keen_starts and self._link.fading:
+        if self.silent >= self._keen_starts and self._is_fading:
             return 1
         return max(
             self.tries, min(len(self.unacknowledged), self._link.timetable.beat - 1) * bool(self.starts)
@@ -179,7 +180,7 @@ class Guarded(Outgoing):
             for chance in each.chances(now if each in self._wakes.values() else resumed)
             if chance[0] <= self.slots[-1]
         ]
-        own = self._own_chances(resumed if link.fading and self.silent else now)
+        own = self._own_chances(resumed if self._is_fading and self.silent else now)
         # Its own tries must not run into the rare slot of an escort.
         return others + [each for each in own if not any(0 <= at - each[0] < self.burst for at, _ in others)]
 

@@ -47,6 +47,8 @@ the first frame's acknowledgement costs."""
 _STAY_SLOTS: Final = 2
 """After a whole message. With one, a trunk of 25 hops would send a needless copy in every eighth round.
 It stays one more for each frame that the exchange has lost."""
+STORM_STARTS: Final = 7
+"""At a loss of 50%, so many in a row fail once in 30."""
 _EAGER_STARTS: Final = 3
 """In its first few starts a sender tries for as long as the receiver would stay. Later it tries once."""
 
@@ -171,7 +173,7 @@ class Link:
         self._whole: set[tuple[int, int]] = set()
         """These two are by a message's sender and number, so that a repeat is not taken for another."""
         self._kept: dict[int, int | None] = {}
-        """The frequency of its last exchange with each neighbour on the trunk."""
+        """The frequency of its last exchange with each neighbour on the trunk, while that link seems alive."""
         self._appointments: dict[tuple[int, int], int] = {}
         """By receiver and slot: the neighbour at the other end."""
         self.tasks: tuple[LinkTask, ...] = ()
@@ -220,6 +222,10 @@ class Link:
     def keep_frequencies(self, neighbours: Iterable[int]) -> None:
         self._kept = {node: self._kept.get(node) for node in neighbours}
 
+    def may_be_dead(self, neighbour: int) -> bool:
+        """Whether their hop of the trunk is new, or has been silent for longer than a storm explains."""
+        return self._kept.get(neighbour, 0) is None
+
     def appoint(self, sender: int, receiver: int, due: int) -> None:
         """Both call this. The appointment is in the receiver's first beat from that slot on."""
         slot = beats_of(receiver, self.timetable.beat, due, due).start
@@ -233,7 +239,7 @@ class Link:
         kept = self._appointed(receiver, slot)
         return frequency(receiver, self.base + slot) if kept is None else kept
 
-    def _note_frequency(self, neighbour: int, on: int) -> None:
+    def _note_frequency(self, neighbour: int, on: int | None) -> None:
         if neighbour in self._kept:
             self._kept[neighbour] = on
 
@@ -338,6 +344,8 @@ class Link:
                 if for_time:
                     yield from self.take_time()
         message.silent = 0 if met else message.silent + 1
+        if message.silent >= STORM_STARTS:
+            self._note_frequency(to, None)
         if not left:
             self._serials[to] = self._serials[to][0], b""
 
