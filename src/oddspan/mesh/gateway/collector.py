@@ -463,12 +463,14 @@ class Collector:
         """For a pass of so many: the time for its retries, and for a detour to be woken and to serve.
 
         Where no escort watches for calls, and none has served the standing pass, no detour could.
+        Whatever has delayed that pass will likely delay both the call and its answers.
         """
         link, timetable = self._link, self._link.timetable
         has_served = self.detoured or 2 * self._lateness > detours.period(timetable)
         is_guarded = has_served or self.traffic.calling or self._routes[link.node].schedule[1] < 0
         asleep = max(0, escorts.late_call(timetable) - link.now)
-        return max(slots // 4, (asleep + 2 * detours.period(timetable)) * bool(link.detours and is_guarded))
+        detour = (asleep + 2 * detours.period(timetable)) * bool(link.detours and is_guarded)
+        return max(slots // 4, detour) + 2 * self._lateness
 
     @property
     def room_bytes(self) -> int:

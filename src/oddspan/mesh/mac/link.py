@@ -173,7 +173,7 @@ class Link:
         self._whole: set[tuple[int, int]] = set()
         """These two are by a message's sender and number, so that a repeat is not taken for another."""
         self._kept: dict[int, int | None] = {}
-        """The frequency of its last exchange with each neighbour on the trunk, while that link seems alive."""
+        """The frequency of its last exchange with each neighbour on the trunk, unless that seems dead."""
         self._appointments: dict[tuple[int, int], int] = {}
         """By receiver and slot: the neighbour at the other end."""
         self.tasks: tuple[LinkTask, ...] = ()
