@@ -22,13 +22,13 @@ def booted(node):
     return Link(node, Timetable.of(3000, Extent(*[8] * len(Extent._fields))))
 
 
-def exchange(arrives, links=None, body=BODY):
+def exchange(arrives, links=None, body=BODY, until=400):
     """Returns whether the sender knows of its success, what was received, and a count of what was sent.
 
     `arrives` is given each frame's frequency.
     """
     sender, receiver = links or (booted(0), booted(1))
-    results, sent, beats = {}, Counter(), beats_of(1, sender.timetable.beat, 0, 400) if links else BEATS
+    results, sent, beats = {}, Counter(), beats_of(1, sender.timetable.beat, 0, until) if links else BEATS
     programs = [sender.send(sender.prepare(1, frames.CARGO, body, beats)), receiver.receive(beats)]
     steps = {node: next(program) for node, program in enumerate(programs)}
     for slot in range(500):
@@ -71,6 +71,13 @@ def test_a_long_message_arrives_on_a_lossy_link_and_its_sender_nearly_always_kno
     outcomes = [exchange(lambda _: rng.random() > loss) for _ in range(200)]
     assert [received for _, received, _ in outcomes] == [[BODY]] * 200
     assert sum(known for known, _, _ in outcomes) >= least
+
+
+def test_a_sender_soon_stops_sending_to_a_receiver_that_has_no_room_for_the_message():
+    sender, receiver = booted(0), booted(1)
+    receiver.make_room = lambda wanted: wanted < len(BODY) * 2 // 3
+    known, received, sent = exchange(lambda _: True, (sender, receiver), until=7)
+    assert (known, received) == (False, []) and sent["frames"] < 6 * 13
 
 
 def on_the_trunk(links, number, bad, body):

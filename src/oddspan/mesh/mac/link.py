@@ -64,6 +64,7 @@ class Outgoing:
 
     __slots__ = (
         "answered",
+        "fewest",
         "heard",
         "payloads",
         "silent",
@@ -84,7 +85,9 @@ class Outgoing:
         self.to, self.unacknowledged, self.slots = to, deque(payloads), slots
         self.payloads, self.starts, self.answered = payloads, 0, False
         self.unsure = False
-        """Its last run got no tally."""
+        """Its last run got no tally, or one that showed no progress."""
+        self.fewest = len(payloads)
+        """That a tally has lacked. A receiver without room drops fragments again, and that is no progress."""
         self.heard = 0
         """The slot after its receiver's last word."""
         self.tried = self.silent = 0
@@ -361,10 +364,11 @@ class Link:
         message.unsure = not frame or (*frame[1:3], frame[3][:1]) != (to, self.node, head)
         if not frame or message.unsure:
             return False
-        before, lacking = len(left), int.from_bytes(frame[3][1:], "little")
+        before, lacking = min(len(left), message.fewest), int.from_bytes(frame[3][1:], "little")
         left.clear()
         left.extend(each for index, each in enumerate(message.payloads) if lacking >> index & 1)
-        return len(left) < before
+        message.fewest, message.unsure = min(before, len(left)), len(left) >= before
+        return not message.unsure
 
     def receive(self, slots: Sequence[int], for_time: bool = False) -> Steps[list[Message]]:
         """The messages of the first exchange that completes any. Empty once the slots are over."""
