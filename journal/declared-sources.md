@@ -44,7 +44,7 @@ These lost before any of that was built:
 | found by | fault |
 |---|---|
 | Trials | A damaged line of autumn's first hour made the sound one after it look like a step back. Now an unsound line decides nothing for a sound one |
-| Trials | A late declaration in the repeated hour let new lines be placed before the held ones. Now each step reads held lines first. With over 64 kB of them and a logger over five minutes late, the hours can still be swapped |
+| Trials | A late declaration in the repeated hour let new lines be placed before the held ones. Now each step reads held lines first. That was [not enough](feed-heads-and-hours.md#hours) |
 | Trials | A headless copy that began with a damaged line, or that a link had passed over, lost its head |
 | Random damage | Any title passed for the end of a cut line, so a sound header that ended in it was cut |
 | A test | `"value": [[1]]` was proposed as a value with the unit `0][0` |
@@ -66,5 +66,23 @@ CPU time from bytes to stored records, for 6,000 sensors, by `python -m benchmar
 | One ChirpStack uplink for each | not read | 83 |
 
 By the profile, the wide table's time is two fifths for storing its records, which now also holds them against the limits, and a fifth for its head, mostly once. A live round of 6,000 takes 20 ms, so this was left.
+
+That was the wrong thing to time. A backlog comes in few steps, but a live logger gives a step for each line, and each step went through all 6,000 columns in Python and parsed the head again.
+Live, a record took 9.9 µs against 0.4.1's 4.3, in single runs on a busy machine. By the profile of those 9.9, about 40% went to the columns' terms, which are now arrays that are kept, 10% to the head, which is kept too,
+and 5% to looking for rivals where no cell had two records. The three changes were timed only together.
+
+These are three alternating runs each on an idle AMD EPYC. The last three forms go on to the verdicts, on a site with limits.
+
+| µs a record | 0.4.1 | now |
+|---|---|---|
+| Wide table | 1.92 to 2.15 | 1.59 to 1.75 |
+| The same with decimal commas | 1.93 to 2.31 | 1.98 to 2.11 |
+| Long table | 11.5 to 14.8 | 12.5 to 13.4 |
+| One flat message for each | 60 to 74 | 79 to 85 |
+| Wide and live, a line a round | 4.57 to 4.72 | 3.91 to 4.35 |
+| 100 sensors at 1 Hz | 45 to 49 | 56 to 62 |
+| The same, with one beyond a limit | 44 to 48 | 53 to 63 |
+
+Holding every record against the limits costs a fast logger at most a quarter more, and such a logger takes 0.6% of a core. Flat messages stay a third dearer, at half a second for a round of 6,000.
 
 Of 134 respellings of a wide table, a long one and a JSON message, none gave a wrong value. Those that were not read were named with their cause.
