@@ -1,9 +1,10 @@
-"""What the archive costs a mesh: the same seeds without medians, and with them.
+"""What the archive costs a mesh: the same seeds with medians `off`, `on`, and with a `backlog`.
 
     python -m benchmarks.median_cost --sensors 6000 --seeds 3 --rounds 2880
 
-Each sensor begins with a day of medians in its flash, taken from the bridge's own readings, and the turns
+Each sensor begins with three days of medians in its flash, made of the bridge's own readings. The turns
 begin when the warm-up ends. So both runs are the same until then, and the rest is like any later day.
+With a backlog, the gateway then lacks three days of every sensor's medians, as after its own outage.
 """
 
 import argparse
@@ -19,6 +20,7 @@ import numpy as np
 from benchmarks.tables import print_table
 from oddspan.api.times import unix_ms
 from oddspan.medians.rule import CELSIUS_STEP, half_steps
+from oddspan.mesh.gateway.median_collector import MedianCollector
 from oddspan.mesh.median_notes import DAY_BLOCKS, DailyTurns, SensorMedian
 from oddspan.mesh.medians import MedianKeeper
 from oddspan.protocol.medians import BLOCK_MS
@@ -46,27 +48,39 @@ def last_day(site):
 
 
 def played(options, case):
-    (seed, is_on), arrived = case, set()
+    (seed, design), arrived = case, set()
     with tempfile.TemporaryDirectory() as scratch:
         write_generated(Path(scratch), Bridge(1, options.sensors, None, seed))
         site = load_site(Path(scratch))
         day, boot, take = last_day(site), Installer.boot, SiteMedians.take
-        turns = DailyTurns(options.warmup if is_on else 2**40, DAY_BLOCKS * BLOCK_ROUNDS)
+        review = MedianCollector.review
+        turns = DailyTurns(2**40 if design == "off" else options.warmup, DAY_BLOCKS * BLOCK_ROUNDS)
 
         def stocked(installer, node, flash):
             firmware = boot(installer, node, flash)
             if isinstance(keeper := getattr(firmware, "medians", None), MedianKeeper):
-                keeper._flash.medians[:] = day[node]
+                keeper._flash.medians[:] = [
+                    each._replace(block=each.block - back * DAY_BLOCKS)
+                    for back in (2, 1, 0)
+                    for each in day[node]
+                ]
             elif node >= site.sensors:
                 ledger = firmware.shifts.ledger.medians
-                ledger.through |= dict.fromkeys(range(site.sensors), day[0][-1].block)
+                through = day[0][-1].block - 3 * DAY_BLOCKS * (design == "backlog")
+                ledger.through |= dict.fromkeys(range(site.sensors), through)
             return firmware
 
         def noted(medians, message):
             arrived.update(getattr(message, "medians", ()))
             return take(medians, message)
 
+        def reviewed(collector, number, own, config):
+            review(collector, number, own, config)
+            if design == "backlog" and number == options.warmup:
+                collector._ledger.owing |= own
+
         with (
+            patch.object(MedianCollector, "review", reviewed),
             patch.object(DailyTurns, "of", lambda _: turns),
             patch.object(Installer, "boot", stocked),
             patch.object(SiteMedians, "take", noted),
@@ -75,7 +89,7 @@ def played(options, case):
     charges_uc, decisions = np.sort(run.meters.total_uc) / options.rounds, run.decisions[options.warmup :]
     return {
         "seed": seed,
-        "medians": "on" if is_on else "off",
+        "medians": design,
         "worst µC": f"{charges_uc[-1]:.1f}",
         "worst 20": f"{charges_uc[-20:].mean():.1f}",
         "mean": f"{charges_uc.mean():.2f}",
@@ -98,8 +112,9 @@ def main():
         "jobs": 3,
     }.items():
         parser.add_argument(f"--{name}", type=int, default=default)
+    parser.add_argument("--designs", nargs="+", choices=["off", "on", "backlog"], default=["off", "on"])
     options = parser.parse_args()
-    cases = product(range(options.first, options.first + options.seeds), (False, True))
+    cases = product(range(options.first, options.first + options.seeds), options.designs)
     with ProcessPoolExecutor(options.jobs) as pool:
         print_table(list(pool.map(partial(played, options), cases)))
 
