@@ -44,6 +44,8 @@ _PLANNING_STEPS: Final = 24
 """In one round: about half a second, for 6,000 sensors."""
 UPDATES_A_ROUND: Final = 350
 """What the downlink can be relied on to deliver. A schedule is made so long before it is due."""
+_LEAST_SHIFT_ROUNDS: Final = 120
+"""However hard it works the worst off. In bad weather the next schedule would do the same."""
 _TAIL_ROUNDS: Final = 8
 """More for the last few, which are sent twice."""
 _NOTICE_ROUNDS: Final = 12
@@ -245,6 +247,8 @@ class Shifts:
         self._ailing = deque[int](maxlen=AWAY_ROUNDS)
         """How many sensors did badly in each of the last rounds."""
         self._load_uc = self._current_load()
+        self._rested_uc = self.wear.mean_uc.copy()
+        """As the shift began."""
         self._lead = graph.size // UPDATES_A_ROUND + _NOTICE_ROUNDS + _TAIL_ROUNDS
 
     @property
@@ -305,7 +309,7 @@ class Shifts:
         ledger.current, ledger.coming, self._strained_rounds = serving, None, 0
         ledger.unmended, ledger.heirs, ledger.unplanned = set(), set(), set()
         self._dropouts.forget()
-        self._load_uc = self._current_load()
+        self._load_uc, self._rested_uc = self._current_load(), self.wear.mean_uc.copy()
         return True
 
     def turn_back(self, counted: Mapping[ScheduleId, int]) -> bool:
@@ -571,8 +575,11 @@ class Shifts:
             return self._strained_rounds >= _STRAINED_ROUNDS
         if not self.ledger.measured or self.ledger.census > max(0, self.ledger.current.name[1]):
             return number >= self._reported
-        over = number + self._lead >= self.ledger.current.start + SHIFT_ROUNDS
-        return over or self._strained_rounds >= _STRAINED_ROUNDS
+        rounds = number + self._lead - self.ledger.current.start
+        if rounds >= SHIFT_ROUNDS or self._strained_rounds >= _STRAINED_ROUNDS:
+            return True
+        worn = self.wear.after(self._load_uc, self._lead)
+        return rounds >= _LEAST_SHIFT_ROUNDS and worn.has_used_a_ration(self._rested_uc)
 
     def _plan(
         self, number: int, missing: dict[int, int], traffic: Traffic

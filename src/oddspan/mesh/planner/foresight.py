@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from oddspan.mesh.planner import trunk
 from oddspan.mesh.planner.graph import Floats, Graph, Ints
 from oddspan.mesh.planner.trunk import Traffic
-from oddspan.mesh.planner.wear import SHIFT_ROUNDS, Wear
+from oddspan.mesh.planner.wear import USUAL_SHIFT_ROUNDS, Wear
 
 T = TypeVar("T")
 _SHIFTS: Final = 5
@@ -43,10 +43,10 @@ def rehearse(
     graph: Graph, wear: Wear, first_uc: Floats, tries: Floats, able: NDArray[np.bool_], traffic: Traffic
 ) -> Generator[None, None, None]:
     """Sets `wear.ahead`, for the shifts after one whose trunk costs `first_uc`."""
-    wear, highest = wear.after(first_uc, SHIFT_ROUNDS), np.full(graph.size, -np.inf)
+    wear, highest = wear.after(first_uc, USUAL_SHIFT_ROUNDS), np.full(graph.size, -np.inf)
     for _ in range(_SHIFTS):
         parents = finish(trunk.grow(graph, tries, wear.excess(), able, traffic))
-        wear.serve(duty_uc(graph, parents, tries, traffic) + _MEMBER_UC, SHIFT_ROUNDS)
+        wear.serve(duty_uc(graph, parents, tries, traffic) + _MEMBER_UC, USUAL_SHIFT_ROUNDS)
         highest = np.maximum(highest, wear.excess())
         yield
     wear.ahead[:] = highest

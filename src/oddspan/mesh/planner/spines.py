@@ -19,7 +19,7 @@ from oddspan.mesh.timetable import MOST_SWEEPS
 
 SPINE_BYTES: Final = 1700
 """Of a usual report. `packed`'s first in a shift is three times as long, and must fit a sensor too."""
-_GENTLE: Final = 3
+_GENTLE: Final = 5
 """Prices rise so many times more slowly than the detector's, as loads are that much greater."""
 _AIR_PRICE: Final = 0.08
 """Added to every price, which keeps ways short where nobody is worn."""

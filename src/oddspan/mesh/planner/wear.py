@@ -14,10 +14,17 @@ import numpy as np
 from oddspan.mesh.meter import HORIZON_ROUNDS
 from oddspan.mesh.planner.graph import Floats, Graph
 
-PRICE_UC: Final = 35
+PRICE_UC: Final = 15
 """With less, schedules go far round a worn sensor on poor links. With more, the worst off wear faster."""
 SHIFT_ROUNDS: Final = 360
-"""How long a schedule serves. A shorter shift spreads the trunk's wear better, and sends more updates."""
+"""The longest that a schedule serves."""
+USUAL_SHIFT_ROUNDS: Final = 240
+"""The planner expects it to serve so long."""
+_RATION_UC: Final = 110
+"""A shift may add so much to the mean of one of the worst off. A new schedule costs it about a twentieth of
+that. With less the worst off wear more evenly, and all pay for more schedules."""
+_WORST_OFF_UC: Final = 40
+"""They spend so much more than a sensor whose price is 1."""
 IDLE_UC: Final = 150
 """Sleep, and the cells of the fallback and the downlink."""
 _LEAF_UC: Final = 55
@@ -29,13 +36,13 @@ _LEFT_ROUNDS: Final = 5_000_000
 _LEAST_LEAD_UC: Final = 75
 """The worst off are expected to spend so much more than the median, as a shift on the trunk adds that. Else
 a mesh in which all spend alike would make nearly everyone a parent."""
-_WORST_PART: Final = 300
+_WORST_PART: Final = 60
 """The price is 1 for the sensor of which one in so many is worse off."""
 
 
 def lasting() -> float:
     """What a µC in each round of one shift adds to the logarithm of a sensor's price."""
-    return SHIFT_ROUNDS / HORIZON_ROUNDS / PRICE_UC
+    return USUAL_SHIFT_ROUNDS / HORIZON_ROUNDS / PRICE_UC
 
 
 class Wear:
@@ -68,6 +75,10 @@ class Wear:
 
     def note_meter(self, position: int, mean_uc: float, number: int) -> None:
         self.mean_uc[position] = mean_uc + self._foreseen_uc[position] * exp(-number / HORIZON_ROUNDS)
+
+    def has_used_a_ration(self, before_uc: Floats) -> bool:
+        """Whether one of the worst off has, since the means were these."""
+        return bool(np.any((self.mean_uc - before_uc > _RATION_UC) & (self.excess() * PRICE_UC > _WORST_OFF_UC)))
 
     def excess(self) -> Floats:
         """The logarithm of each node's price."""
