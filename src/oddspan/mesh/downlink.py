@@ -155,6 +155,8 @@ class _Held(NamedTuple):
     """It is of a bundle, so the gateway has not kept its receiver's cell free for it."""
     failures: int = 0
     is_knock: bool = False
+    is_nested: bool = False
+    """Its update came in a bundle. The gateway may take that to have arrived, unless it is told."""
 
     def after(self, outgoing: Outgoing) -> "_Held":
         return self._replace(failures=self.failures + bool(outgoing.starts))
@@ -184,6 +186,7 @@ class Forwarder:
         "cells",
         "outgoing",
         "sleepers",
+        "undelivered",
     )
 
     def __init__(self, link: Link, depth: int, apply: Callable[[bytes, Heading], list[Parcel]]) -> None:
@@ -202,6 +205,8 @@ class Forwarder:
         """If that was a deputy's, the first sensors on its longest way."""
         self.answered: list[int] = []
         """The neighbours that acknowledged a knock in the last downlink."""
+        self.undelivered: list[int] = []
+        """The sensors whose nested updates it has given up, until it has told the gateway."""
 
     def knock(self, to: Neighbour) -> None:
         """From the next round on. Call this once this round's downlink is over."""
@@ -220,7 +225,7 @@ class Forwarder:
 
     @property
     def is_idle(self) -> bool:
-        return not (self._held or self.blocked or self.asleep or self.answered)
+        return not (self._held or self.blocked or self.asleep or self.answered or self.undelivered)
 
     @property
     def is_busy(self) -> bool:
@@ -260,6 +265,7 @@ class Forwarder:
 
     def give_up(self) -> None:
         """The gateway sends again whatever gets no receipt."""
+        self.undelivered += [each.to.node for each in self._held if each.is_nested]
         self._held, self.outgoing = [], []
 
     def finish(self) -> Steps[None]:
@@ -288,9 +294,8 @@ class Forwarder:
                 self._busy = link.round + BUSY_ROUNDS
             bundle = self._apply(parcel.update, heading) if parcel.update else []
             onward = [_Held(link.round, each.to, heading, each) for each in parcel.onward]
-            self._prepare(
-                onward + [_Held(link.round, each.to, heading, each, yields=True) for each in bundle]
-            )
+            nested = [_Held(link.round, each.to, heading, each, True, is_nested=True) for each in bundle]
+            self._prepare(onward + nested)
             link.has_room(0)
         return None
 
@@ -308,7 +313,8 @@ class Forwarder:
                 parcel = Parcel(
                     held.to, first.update or second.update, first.onward + second.onward, second.waits
                 )
-                return other._replace(came=held.came, parcel=parcel, yields=held.yields and other.yields)
+                yields, is_nested = held.yields and other.yields, held.is_nested or other.is_nested
+                return other._replace(came=held.came, parcel=parcel, yields=yields, is_nested=is_nested)
         return held
 
     def _prepare(self, waiting: list[_Held]) -> None:
@@ -326,6 +332,8 @@ class Forwarder:
                 slots = sorted({*slots, *self._further_slots(held)})
                 self._held.append(held)
                 self.outgoing.append(link.prepare(held.to.node, frames.PARCEL, body, slots, _CELL_TRIES))
+            elif held.is_nested:
+                self.undelivered.append(held.to.node)
         # Only a receiver's first cell is certain, so no try in a later one may run into such a cell.
         certain = [*self.cells[:1], *(cell_of(link.timetable, each.to) for each in self._held)]
         barred = {cell - before for cell in certain for before in range(_CELL_TRIES)}

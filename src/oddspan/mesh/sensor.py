@@ -552,6 +552,9 @@ class Sensor:
             self._notes[Topic.BLOCKED, link.node] = encode_neighbours(forwarder.blocked, link.node)
         if forwarder.answered:
             self._notes[Topic.ANSWERED, link.node] = encode_neighbours(forwarder.answered, link.node)
+        if forwarder.undelivered:
+            self._notes[Topic.UNDELIVERED, link.node] = encode_neighbours(forwarder.undelivered, link.node)
+            forwarder.undelivered = []
         if forwarder.asleep:
             # The first lane leaves most time for passing it on. An invite that has failed may have collided.
             is_first = forwarder.sleepers and not self._invites
@@ -625,7 +628,8 @@ class Sensor:
         update = Update.decode(body, heading, link.node)
         if update.route and not (held.coming and heading.is_overtaken(held.coming.schedule, link.round)):
             held.fallback = update.fallback or held.fallback
-            self._notes[Topic.RECEIPT, link.node] = receipt_for(update.route, held.fallback)
+            if (receipt := receipt_for(update.route, held.fallback)) != update.receipt:
+                self._notes[Topic.RECEIPT, link.node] = receipt
             if held.coming and held.coming.schedule == heading.schedule:
                 latest = max(held.coming, update.route, key=lambda route: route.mended)
                 held.coming = replace(

@@ -68,6 +68,8 @@ class Update(NamedTuple):
     """The mend gives only a role, and the rest of the route stays. It then takes a quarter of the bytes."""
     fetch: tuple[int, ...] = ()
     """The codes of the spans of its history that it is to send. A nested update has none."""
+    receipt: bytes | None = None
+    """For `route`, if its parent's receipt stands for this one. It sends its own only if that differs."""
 
     def encode(self, node: int) -> bytes:
         out = Writer()
@@ -114,7 +116,9 @@ class _Nest(NamedTuple):
 def _write_update(out: Writer, update: Update, node: int, nest: _Nest | None) -> None:
     _write_if(out, update.route, lambda route: _write_route(out, route, node, nest))
     _write_if(out, update.fallback, lambda fallback: _write_fallback(out, fallback, node))
-    out.flag(more := update != Update(update.route, update.fallback, bundle=update.bundle))
+    _write_if(out, update.receipt, lambda receipt: out.fixed(receipt[0], 8))
+    plain = Update(update.route, update.fallback, bundle=update.bundle, receipt=update.receipt)
+    out.flag(more := update != plain)
     if more:
         _write_if(out, update.invite, lambda invite: _write_invite(out, invite, node))
         _write_if(out, update.mend, lambda mend: _write_mend(out, mend, node))
@@ -136,7 +140,8 @@ def _write_update(out: Writer, update: Update, node: int, nest: _Nest | None) ->
 
 def _read_update(source: Reader, heading: Heading, node: int, nest: _Nest | None, levels: int) -> Update:
     route = _read_route(source, heading.schedule, heading.start, node, nest) if source.flag() else None
-    update = Update(route, _read_fallback(source, node) if source.flag() else None)
+    fallback = _read_fallback(source, node) if source.flag() else None
+    update = Update(route, fallback, receipt=bytes([source.fixed(8)]) if source.flag() else None)
     if source.flag():
         update = update._replace(
             invite=_read_invite(source, node) if source.flag() else None,

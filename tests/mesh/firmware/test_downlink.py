@@ -1,5 +1,6 @@
 """Parcels on their way down."""
 
+import random
 from itertools import permutations
 from unittest.mock import patch
 
@@ -8,9 +9,11 @@ import pytest
 from harness.mesh.revisions import grid
 from harness.mesh.trunks import no_new_schedule
 from harness.scenes import event, played, routes_of
+from oddspan.mesh.collect.cargo import Topic
 from oddspan.mesh.downlink import Forwarder, Heading, Parcel, cell_of
 from oddspan.mesh.routes import Neighbour
 from oddspan.mesh.sensor import Sensor
+from oddspan.mesh.updates import Update
 from oddspan.site.load import load_site
 
 SENSORS, WIDTH = 200, 5
@@ -91,3 +94,50 @@ def test_a_sensor_that_hears_neither_its_parent_nor_a_notice_changes_shift_in_ti
         played(site, event(site, 0, 0, "link_loss", node, routes_of(site)[node].parent, 1), on_decision=note)
     assert held[0] != held[39]
     assert [number for number, (own, current) in held.items() if own != current] == []
+
+
+def test_few_sensors_send_receipts_for_a_schedule_that_all_get(tmp_path, firmware):
+    senders = set()
+
+    def note(_):
+        notes = firmware[SENSORS].collector.cargo.notes
+        senders.update(node for topic, node in notes if topic == Topic.RECEIPT)
+
+    played(deck(tmp_path, 45), on_decision=note)
+    current = firmware[SENSORS].shifts.ledger.current
+    assert {firmware[node].held.route.schedule for node in range(SENSORS)} == {current.name} != {(0, -1)}
+    assert len(senders) < SENSORS / 2
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_leaves_that_their_parents_cannot_hand_their_routes_hold_them_by_the_start(tmp_path, firmware, seed):
+    deaf, lacking, parcels = set(random.Random(seed).sample(range(SENSORS), 30)), {}, Update.parcels
+
+    def astray(update, depth):
+        """At a time at which they do not listen."""
+        own = parcels(update, depth)
+        for parcel, nested in zip(own, update.bundle, strict=True):
+            if nested.node in deaf and nested.update.receipt:
+                lacking[nested.node] = parcel.to = Neighbour(nested.node, parcel.to.rank + 3 * 32)
+        return own
+
+    def note(decision):
+        current = firmware[SENSORS].shifts.ledger.current
+        late.update(node for node in lacking if firmware[node].held.route.schedule != current.name)
+
+    late = set()
+    with patch.object(Update, "parcels", astray):
+        played(deck(tmp_path, 50), on_decision=note, seed=seed)
+    assert firmware[SENSORS].shifts.ledger.current.name != (0, -1)
+    assert len(lacking) > 5 and not late
+
+
+def test_a_leaf_whose_fallback_another_gateway_has_changed_gets_it_back_with_its_route(tmp_path, firmware):
+    def change(decision):
+        for node in range(0, SENSORS, 7) if decision.round == 2 else ():
+            held = firmware[node].held
+            held.fallback = held.fallback._replace(ways=held.fallback.ways[:1])
+
+    played(deck(tmp_path, 45), on_decision=change)
+    fallbacks = firmware[SENSORS].shifts.ledger.fallbacks
+    assert {node: firmware[node].held.fallback for node in range(SENSORS)} == fallbacks

@@ -127,7 +127,7 @@ def test_most_routes_travel_in_bundles_and_a_third_sending_goes_alone(graph):
     planned, bundles = Schedule((0, 20), 40, draft(graph).routes, {}, 0), RouteBundles(graph)
     everyone, heading = set(range(SENSORS)), Heading(NO_SCHEDULE, 0)
     for _ in range(2):
-        bundles.form(planned, everyone, ())
+        bundles.form(planned, {}, everyone, ())
         heads = everyone - bundles.nested
         assert len(heads) < SENSORS / 8
         assert bundles.note_sent(heads) == everyone
@@ -139,5 +139,5 @@ def test_most_routes_travel_in_bundles_and_a_third_sending_goes_alone(graph):
         assert update.route == planned.routes[node]
         pending += [(each.to.node, each.update) for each in update.parcels(0)]
     assert len(pending) == SENSORS
-    bundles.form(planned, everyone, ())
+    bundles.form(planned, {}, everyone, ())
     assert not bundles.nested

@@ -6,13 +6,14 @@ import numpy as np
 import pytest
 
 from harness.sites import random_site
+from oddspan.mesh.gateway.shifts import GatewayFlash, Schedule, Shifts
 from oddspan.mesh.meter import HORIZON_ROUNDS, METER_ROUNDS, Meter, decode_mean_uc
 from oddspan.mesh.planner import trunk
 from oddspan.mesh.planner.estimates import Estimates
 from oddspan.mesh.planner.foresight import rehearse
 from oddspan.mesh.planner.graph import Graph
 from oddspan.mesh.planner.schedule import finish
-from oddspan.mesh.planner.wear import IDLE_UC, PRICE_UC, Wear
+from oddspan.mesh.planner.wear import IDLE_UC, PRICE_UC, SHIFT_ROUNDS, Wear
 from oddspan.mesh.timetable import Timetable
 
 
@@ -29,13 +30,13 @@ def readings(rate_uc, count, spent_uc=0):
     return meters[2:]
 
 
-@pytest.mark.parametrize(("rate_uc", "told"), [(2000, 32), (900, 32), (450, 2), (300, 0)])
+@pytest.mark.parametrize(("rate_uc", "told"), [(2000, 32), (1400, 32), (700, 2), (450, 0)])
 def test_only_hard_workers_often_tell_their_meters(rate_uc, told):
     assert sum(each.news >= 1 for each in readings(rate_uc, 32)) == told
 
 
 def test_neither_an_old_battery_nor_a_new_one_looks_like_hard_work():
-    last = readings(400, 200, spent_uc=3 * 10**9)[-1]
+    last = readings(400, 600, spent_uc=3 * 10**9)[-1]
     assert last.mean_uc == pytest.approx(400, abs=1)
     assert last.read(last.round + METER_ROUNDS, 400 * METER_ROUNDS).mean_uc == pytest.approx(400, abs=1)
 
@@ -79,3 +80,28 @@ def test_a_rehearsal_raises_the_price_of_those_that_later_trunks_will_need(graph
     finish(rehearse(graph, wear, np.zeros(graph.size), tries, alive, trunk.Traffic()))
     assert (wear.excess() == before).all()
     assert np.median(wear.ahead[needed] - before[needed]) > 1 > np.median(wear.ahead[:-1] - before[:-1])
+
+
+def shift_rounds(graph, load_uc, parcels_uc=0, rested_uc=600):
+    """Until the next schedule is due, if sensor 7 has this load and all others have none."""
+    schedule = Schedule((0, 20), 40, {}, {7: load_uc}, graph.fingerprint())
+    shifts = Shifts(graph, GatewayFlash(Schedule.none(graph.addresses[-1]), {}, schedule, measured=True))
+    shifts.wear.spend(7, parcels_uc)
+    shifts.wear.mean_uc[7] = rested_uc
+    for number in range(40, 40 + SHIFT_ROUNDS):
+        shifts.turn(number)
+        if shifts._is_due(number):
+            return number + shifts._lead - 40
+
+
+def test_a_shift_ends_the_sooner_the_harder_it_works_one_of_the_worst_off(graph):
+    lengths = [shift_rounds(graph, load_uc) for load_uc in (500, 1500, 2500, 20_000)]
+    assert lengths[0] == SHIFT_ROUNDS > lengths[1] > lengths[2] > lengths[3] == 120
+
+
+def test_a_shift_goes_on_while_its_hardest_worker_is_still_well_off(graph):
+    assert shift_rounds(graph, 1200, rested_uc=100) == SHIFT_ROUNDS > shift_rounds(graph, 1200)
+
+
+def test_a_shift_lasts_longer_where_the_worst_off_pay_much_for_new_routes(graph):
+    assert shift_rounds(graph, 2000, parcels_uc=20_000) > 1.3 * shift_rounds(graph, 2000)

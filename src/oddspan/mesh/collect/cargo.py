@@ -45,6 +45,8 @@ class Topic(IntEnum):
     ANSWERED = 13
     """The neighbours that have answered its knocks."""
     MEDIANS = 14
+    UNDELIVERED = 15
+    """The sensors of a bundle that lack what was sent for them."""
 
 
 Notes = dict[tuple[int, int], bytes]

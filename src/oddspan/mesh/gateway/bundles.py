@@ -2,15 +2,19 @@
 
 A parent holds most of its children's routes in its own, and has good links to them. So a *bundle* takes fewer
 bytes than its routes would singly, and only its head needs a way from the gateway.
+
+Receipts climb the trunk, where bytes are dearest, and most sensors are leaves. So a parent's receipt also
+stands for the leaves in its bundle, and it tells the gateway if it has to give one of them up.
 """
 
 from collections import Counter
-from collections.abc import Callable, Container, Set
+from collections.abc import Callable, Container, Iterable, Mapping, Set
 from typing import Final
 
 from oddspan.mesh.gateway.shifts import Schedule
+from oddspan.mesh.notes import receipt_for
 from oddspan.mesh.planner.graph import Graph
-from oddspan.mesh.routes import NO_SCHEDULE
+from oddspan.mesh.routes import NO_SCHEDULE, Fallback
 from oddspan.mesh.updates import BUNDLE_LEVELS, NestedUpdate, Update
 
 _MOST_ROUTES: Final = 48
@@ -26,11 +30,17 @@ class RouteBundles:
         self._children: dict[int, list[int]] = {}
         self._nests: dict[int, int] = {}
         self.nested: set[int] = set()
+        self._receipts: dict[int, bytes] = {}
+        """Of the leaves among those."""
+        self._vouched: dict[int, dict[int, bytes]] = {}
+        """By parent: the same, as they were in its last bundle."""
 
-    def form(self, schedule: Schedule, owed: Set[int], relays: Container[int]) -> None:
+    def form(
+        self, schedule: Schedule, fallbacks: Mapping[int, Fallback], owed: Set[int], relays: Container[int]
+    ) -> None:
         """This round's, of sensors whose routes are due. Parcels pass the `relays` anyway."""
         if schedule.name != self._schedule:
-            self._schedule, self._sendings = schedule.name, Counter()
+            self._schedule, self._sendings, self._vouched = schedule.name, Counter(), {}
         routes, self._children = schedule.routes, {}
         sizes = {node: 1 for node in sorted(owed) if self._sendings[node] < _MOST_SENDINGS}
         sizes = sizes if len(sizes) > _MOST_ROUTES else {}
@@ -46,6 +56,8 @@ class RouteBundles:
                 levels[parent] = max(levels[parent], levels[node] + 1)
                 self._children.setdefault(parent, []).append(node)
         self.nested = {node for children in self._children.values() for node in children}
+        leaves = (node for node in self.nested & fallbacks.keys() if not routes[node].families)
+        self._receipts = {node: receipt_for(routes[node], fallbacks[node]) for node in leaves}
 
     @property
     def members(self) -> set[int]:
@@ -58,7 +70,7 @@ class RouteBundles:
             NestedUpdate(child, self._depths[child] - self._depths[node], self.update(child, own))
             for child in self._children.get(node, ())
         )
-        return own(node)._replace(bundle=tuple(bundle))
+        return own(node)._replace(bundle=tuple(bundle), receipt=self._receipts.get(node))
 
     def nests(self, awaited: Set[int]) -> dict[int, int]:
         """The parents of those of them that were last sent their routes in a bundle."""
@@ -70,7 +82,18 @@ class RouteBundles:
         for head in heads:
             self._nests.pop(head, None)
         for node in members:
-            members += self._children.get(node, ())
-            self._nests |= dict.fromkeys(self._children.get(node, ()), node)
+            members += (children := self._children.get(node, []))
+            self._nests |= dict.fromkeys(children, node)
+            self._vouched[node] = {each: self._receipts[each] for each in children if each in self._receipts}
         self._sendings.update(members)
         return set(members)
+
+    def vouched(self, parents: Iterable[int]) -> dict[int, bytes]:
+        """The receipts for which theirs stand, each only once."""
+        return {node: each for parent in parents for node, each in self._vouched.pop(parent, {}).items()}
+
+    def doubt(self, sensors: Set[int]) -> set[int]:
+        """No other receipt stands for theirs any more. Returns those that were last sent in a bundle."""
+        for node, parent in (nests := self.nests(sensors)).items():
+            self._vouched.get(parent, {}).pop(node, None)
+        return set(nests)

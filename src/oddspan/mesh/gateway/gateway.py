@@ -551,7 +551,9 @@ class Gateway:
         shifts, notes = self.shifts, self.collector.cargo.notes
         self._read_mends_receipts()  # More may have come with the answers to calls.
         self._post.keep_lines(notes)
-        shifts.note_receipts({node: body for (topic, node), body in notes.items() if topic == Topic.RECEIPT})
+        self._upkeep.note_receipts(
+            {node: body for (topic, node), body in notes.items() if topic == Topic.RECEIPT}
+        )
         for (topic, node), body in notes.items():
             with suppress(DecodeError):
                 if topic == Topic.CENSUS:
@@ -574,6 +576,8 @@ class Gateway:
                         shifts.estimates.note_deaf(node)
                 elif topic == Topic.ANSWERED:
                     self._upkeep.note_answers(node, decode_neighbours(body, node))
+                elif topic == Topic.UNDELIVERED:
+                    self._upkeep.note_undelivered(set(decode_neighbours(body, node)))
                 elif topic == Topic.LIFELINES:
                     shifts.penalties.note_lifelines(node, decode_neighbours(body, node))
         if any(topic == Topic.CENSUS for topic, _ in notes):

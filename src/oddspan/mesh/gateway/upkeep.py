@@ -1,7 +1,7 @@
 """The end of a gateway's round: parcels down, and trains of beacons."""
 
 from collections import ChainMap, defaultdict, deque
-from collections.abc import Set
+from collections.abc import Mapping, Set
 from typing import Final
 
 import numpy as np
@@ -79,6 +79,16 @@ class Upkeep:
     def note_turn(self) -> None:
         """Other routes serve from now on, so no new mend need wait for an old one's receipt."""
         self._sent.pop(Topic.MENDED, None)
+
+    def note_receipts(self, receipts: Mapping[int, bytes]) -> None:
+        shifts = self._shifts
+        self.note_undelivered(receipts.keys())  # A leaf speaks only if it holds something else.
+        shifts.note_receipts(receipts)
+        shifts.note_receipts(self._bundles.vouched(receipts.keys() - shifts.ledger.owed))
+
+    def note_undelivered(self, sensors: Set[int]) -> None:
+        ledger = self._shifts.ledger
+        self._shifts.doubt_routes(self._bundles.doubt(sensors) - ledger.owed)
 
     def note_answers(self, helper: int, sensors: list[int]) -> None:
         self._shifts.note_answers(helper, sensors, self._link.round)
@@ -334,7 +344,7 @@ class Upkeep:
         if self._is_mending_a_cut():
             rest, fetches = mends, set()
         alone = {*letters, *fetches, *invites, *urgent, *mends, *away, *due}
-        (bundles := self._bundles).form(shifts.latest, routes - alone, self._busy)
+        (bundles := self._bundles).form(shifts.latest, ledger.fallbacks, routes - alone, self._busy)
         others = [mends - away.keys(), fetches, rest - bundles.nested]
         dispatch.pack(
             {*first, *invites, *(urgent & owed)},

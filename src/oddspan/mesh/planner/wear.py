@@ -21,22 +21,25 @@ SHIFT_ROUNDS: Final = 360
 USUAL_SHIFT_ROUNDS: Final = 240
 """The planner expects it to serve so long."""
 _RATION_UC: Final = 110
-"""A shift may add so much to the mean of one of the worst off. A new schedule costs it about a twentieth of
-that. With less the worst off wear more evenly, and all pay for more schedules."""
-_WORST_OFF_UC: Final = 40
+"""A shift may add so much to the mean of one of the worst off. With less they wear more evenly, and pay for
+more schedules."""
+_RATION_DOWNLINKS: Final = 3
+"""Or so many times its mean in the downlink. Unevenness costs it about a third of a ration, and the sum of
+the two is least where they are equal."""
+_WORST_OFF_UC: Final = 20
 """They spend so much more than a sensor whose price is 1."""
 IDLE_UC: Final = 150
 """Sleep, and the cells of the fallback and the downlink."""
 _LEAF_UC: Final = 55
-_ROOT_UC: Final = 1800
+_ROOT_UC: Final = 1400
 """What the gateway's neighbours are expected to pay between them for 6,000 sensors, before any schedule
-shows it."""
+shows it. Those with the cheapest readings pay most, so that all come to one level."""
 _LEFT_ROUNDS: Final = 5_000_000
 """What one battery has spent more than another is to be made up in so many, which is about five years."""
 _LEAST_LEAD_UC: Final = 75
 """The worst off are expected to spend so much more than the median, as a shift on the trunk adds that. Else
 a mesh in which all spend alike would make nearly everyone a parent."""
-_WORST_PART: Final = 60
+_WORST_PART: Final = 120
 """The price is 1 for the sensor of which one in so many is worse off."""
 
 
@@ -50,7 +53,9 @@ class Wear:
         self._batteries = graph.batteries[:-1]
         self._base_uc = graph.sample_uc + IDLE_UC
         foreseen, first_ring = self._base_uc + _LEAF_UC, graph.heads[graph.edges(graph.root)]
-        foreseen[first_ring] += _ROOT_UC * min(1, graph.size / 6000) ** 0.6 / max(1, len(first_ring))
+        levels_uc = np.sort(foreseen[first_ring]).cumsum() + _ROOT_UC * min(1, graph.size / 6000) ** 0.6
+        level_uc = np.min(levels_uc / np.arange(1, len(levels_uc) + 1), initial=np.inf)
+        foreseen[first_ring] = foreseen[first_ring].clip(level_uc)
         self._foreseen_uc = foreseen
         """Stands for the rounds before the first."""
         self.mean_uc: Floats = foreseen.copy()
@@ -58,9 +63,12 @@ class Wear:
         """From each battery, where its sensor has said."""
         self.ahead: Floats = np.full(graph.size, -np.inf)
         """As `excess`: the highest that the last rehearsal has foreseen. Its copies share this."""
+        self._downlink_uc, self._rounds = np.zeros(graph.size), 0
+        """What each has spent on parcels, and in how many rounds."""
 
     def serve(self, load_uc: Floats, rounds: int) -> None:
         """A schedule has asked this of each sensor, in each of so many rounds."""
+        self._rounds += rounds
         self.mean_uc = self.mean_uc - expm1(-rounds / HORIZON_ROUNDS) * (
             self._base_uc + load_uc - self.mean_uc
         )
@@ -71,14 +79,18 @@ class Wear:
         return later
 
     def spend(self, position: int, charge_uc: float) -> None:
+        """On a parcel."""
         self.mean_uc[position] += charge_uc / HORIZON_ROUNDS
+        self._downlink_uc[position] += charge_uc
 
     def note_meter(self, position: int, mean_uc: float, number: int) -> None:
         self.mean_uc[position] = mean_uc + self._foreseen_uc[position] * exp(-number / HORIZON_ROUNDS)
 
     def has_used_a_ration(self, before_uc: Floats) -> bool:
         """Whether one of the worst off has, since the means were these."""
-        return bool(np.any((self.mean_uc - before_uc > _RATION_UC) & (self.excess() * PRICE_UC > _WORST_OFF_UC)))
+        rations_uc = np.maximum(_RATION_UC, _RATION_DOWNLINKS * self._downlink_uc / max(1, self._rounds))
+        worst_off = self.excess() * PRICE_UC > _WORST_OFF_UC
+        return bool(np.any(worst_off & (self.mean_uc - before_uc > rations_uc)))
 
     def excess(self) -> Floats:
         """The logarithm of each node's price."""
