@@ -100,7 +100,7 @@ def test_a_shift_ends_the_sooner_the_harder_it_works_one_of_the_worst_off(graph)
 
 
 def test_a_shift_goes_on_while_its_hardest_worker_is_still_well_off(graph):
-    assert shift_rounds(graph, 1200, rested_uc=100) == SHIFT_ROUNDS > shift_rounds(graph, 1200)
+    assert shift_rounds(graph, 1500, rested_uc=0) == SHIFT_ROUNDS > shift_rounds(graph, 1500)
 
 
 def test_a_shift_lasts_longer_where_the_worst_off_pay_much_for_new_routes(graph):

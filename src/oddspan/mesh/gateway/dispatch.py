@@ -13,7 +13,7 @@ from oddspan.mesh.gateway.inward import stages
 from oddspan.mesh.mac.link import FRAGMENT_BYTES
 from oddspan.mesh.planner.graph import Floats, Graph, Ints
 from oddspan.mesh.planner.trunk import roots
-from oddspan.mesh.planner.wear import Wear
+from oddspan.mesh.planner.wear import GENTLE, Wear
 from oddspan.mesh.routes import Neighbour
 
 _PARCEL_BYTES: Final = 1250
@@ -84,7 +84,7 @@ class DownlinkDispatch:
         if engaged is not None:
             early = 1.0 * ~stages(graph, np.array(self._ranks), tries, engaged)[1]
         noise = _NOISE * np.random.default_rng(number // _STEADY_ROUNDS).random(graph.size)
-        worn = np.logaddexp(0, np.maximum(wear.excess(), wear.ahead) - _SPARED_EXCESS)
+        worn = np.logaddexp(0, GENTLE * np.maximum(wear.excess(), wear.ahead) - _SPARED_EXCESS)
         penalty = _WORN_HOPS * worn.clip(0, _STEEP_FOLDS) + noise
         # A gateway's few neighbours may all lie beyond that. Until the first rehearsal it is only a guess.
         penalty += (worn - _STEEP_FOLDS).clip(0, 2 * _STEEP_FOLDS) * np.isfinite(wear.ahead)

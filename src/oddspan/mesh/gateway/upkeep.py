@@ -22,6 +22,7 @@ from oddspan.mesh.gateway.served import ServedSensors
 from oddspan.mesh.gateway.shifts import AWAY_ROUNDS, UPDATES_A_ROUND
 from oddspan.mesh.mac import beacons
 from oddspan.mesh.mac.link import Link
+from oddspan.mesh.planner.wear import GENTLE
 from oddspan.mesh.routes import UNDECIDED, Neighbour, Route, SensorCluster
 from oddspan.mesh.timetable import HELPERS_LANE, TRAIN_LANES
 from oddspan.mesh.updates import BUNDLE_LEVELS, Invite, Update
@@ -257,7 +258,7 @@ class Upkeep:
             routes = {n for n in routes & mends if ledger.current.routes[n].schedule == shifts.latest.name}
         if absences.since and not (hurried or rushing):
             aggregators = {node for node, route in ledger.current.routes.items() if route.cluster}
-            excess, rousing = shifts.wear.excess(), bool(waiting and ledger.adopted_meshes)
+            excess, rousing = GENTLE * shifts.wear.excess(), bool(waiting and ledger.adopted_meshes)
             invites = dict(absences.invites(link.round, shifts.tries, excess, aggregators, rousing))
         invites = (
             absences.knocks(link.round) | self._charge.borders.invites(link.round, absences.since) | invites

@@ -16,8 +16,8 @@ from oddspan.mesh.planner.trunk import Traffic
 from oddspan.mesh.planner.wear import USUAL_SHIFT_ROUNDS, Wear
 
 T = TypeVar("T")
-_SHIFTS: Final = 5
-"""Three gain less, and eight no more."""
+_SHIFTS: Final = 8
+"""Two thirds of a day. Fewer gain less, and more no more."""
 _MEMBER_UC: Final = 120
 """For a seat and a cell of the backups."""
 

@@ -6,6 +6,7 @@ from typing import Final
 import numpy as np
 
 from oddspan.mesh.planner.graph import Floats, Graph
+from oddspan.mesh.planner.wear import GENTLE
 from oddspan.mesh.routes import Branch, TrunkRole
 
 _MOST_RELAYS: Final = 5
@@ -33,7 +34,7 @@ def reattach(
     Their lists of children are left to `tidy`.
     """
     positions, role = graph.positions, roles[node]
-    costs = tries**4 + np.interp(np.logaddexp(0, excess), *_WORN_HOPS)[graph.heads]
+    costs = tries**4 + np.interp(np.logaddexp(0, GENTLE * excess), *_WORN_HOPS)[graph.heads]
     costs[np.isin(graph.nodes, [*absent, *(roles.keys() - {node})])[graph.tails]] = np.inf
     costs[tries > _WORST_TRIES] = np.inf
     if (broken := graph.edge(positions[node], positions.get(role.parent, -1))) is not None:

@@ -2,6 +2,7 @@
 
 from collections.abc import Generator
 from itertools import pairwise
+from math import exp
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -10,7 +11,7 @@ from numpy.typing import NDArray
 from oddspan.mesh.mac.link import FRAGMENT_BYTES
 from oddspan.mesh.planner import bulk
 from oddspan.mesh.planner.graph import Floats, Graph, Ints
-from oddspan.mesh.planner.wear import lasting
+from oddspan.mesh.planner.wear import PRICE_UC, lasting
 from oddspan.mesh.routes import Branch, TrunkRole
 
 CLUSTER_SENSORS: Final = 450
@@ -24,7 +25,7 @@ _NEAR_HOPS: Final = 2.5
 _ARMS: Final = 2
 """An aggregator is expected to carry one in so many of the sensors that lie further out."""
 _MOST_RISE: Final = 30
-_HOP_PRICE: Final = 0.2
+_HOP_PRICE: Final = 0.8
 """Beside the rise in its ends' prices. With more, a sensor is given a second shift to save a hop."""
 _RISK_POWER: Final = 12
 """A hop that loses 10% each way then costs twelve times as much as a clean one. Each break costs the hubs."""
@@ -35,11 +36,11 @@ _ROUGH_TRIES: Final = 2
 _GATEWAY_POWER: Final = 0.5
 """Where most of its neighbours are among the worst off, their tries to a gateway wear only to this power, as
 it hears each at once. Those on poorer links then take turns too."""
-_SHARED_PRICE: Final = 0.06
+_SHARED_PRICE: Final = 0.3 * _HOP_PRICE
 """A new branch pays this for each hop of the trunk above it, which keeps the trunk low."""
 _TIMELY_PART: Final = 0.58
 """Of the standing pass's time. The rest is for retries and fades."""
-_LATE_HOP: Final = 2.0
+_LATE_HOP: Final = exp(25 / PRICE_UC)
 """A further hop is taken if it divides a branch's cost by this, which spares the worst off 25 µC."""
 _PASS_UC: Final = 130
 """At each end of a hop: the waiting, the first frame and the call."""

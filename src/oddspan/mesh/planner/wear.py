@@ -16,6 +16,10 @@ from oddspan.mesh.planner.graph import Floats, Graph
 
 PRICE_UC: Final = 15
 """With less, schedules go far round a worn sensor on poor links. With more, the worst off wear faster."""
+_MOST_FOLDS: Final = 70
+GENTLE: Final = PRICE_UC / 35
+"""Ways for parcels, mends and the fallback weigh only this part of a price's logarithm. They carry less or
+not for long, and a sure way matters more."""
 SHIFT_ROUNDS: Final = 360
 """The longest that a schedule serves."""
 USUAL_SHIFT_ROUNDS: Final = 240
@@ -100,4 +104,4 @@ class Wear:
         if not len(level):
             return np.array([-np.inf])
         worst = max(np.sort(level)[-1 - len(level) // _WORST_PART], np.median(level) + _LEAST_LEAD_UC)
-        return np.append(((level - worst) / PRICE_UC).clip(-30, 30), -np.inf)
+        return np.append(((level - worst) / PRICE_UC).clip(-_MOST_FOLDS, _MOST_FOLDS), -np.inf)
