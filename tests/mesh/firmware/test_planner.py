@@ -123,6 +123,18 @@ def test_a_shift_ends_early_for_a_dead_aggregator_but_not_for_one_that_is_cut_of
     assert not shifts._is_bereft(100, dict.fromkeys(routes[node].cluster.members, 88))
 
 
+def test_a_leaf_that_is_reported_undelivered_is_owed_again_though_it_has_had_another_update(graph):
+    made, bundles = draft(graph), RouteBundles(graph)
+    bundles.form(Schedule((0, 20), 40, made.routes, {}, 0), made.fallbacks, set(range(SENSORS)), ())
+    bundles.note_sent(set(range(SENSORS)) - bundles.nested)
+    early, late = [node for node in sorted(bundles.nested) if not made.routes[node].families][:2]
+    assert bundles.doubt({early}) == {early}
+    vouched = bundles.vouched(range(SENSORS))
+    assert late in vouched and early not in vouched
+    bundles.note_sent({late})
+    assert bundles.doubt({late}) == {late}
+
+
 def test_most_routes_travel_in_bundles_and_a_third_sending_goes_alone(graph):
     planned, bundles = Schedule((0, 20), 40, draft(graph).routes, {}, 0), RouteBundles(graph)
     everyone, heading = set(range(SENSORS)), Heading(NO_SCHEDULE, 0)

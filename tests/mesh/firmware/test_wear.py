@@ -8,7 +8,7 @@ import pytest
 from harness.sites import random_site
 from oddspan.mesh.gateway.shifts import GatewayFlash, Schedule, Shifts
 from oddspan.mesh.meter import HORIZON_ROUNDS, METER_ROUNDS, Meter, decode_mean_uc
-from oddspan.mesh.planner import trunk
+from oddspan.mesh.planner import sides, trunk
 from oddspan.mesh.planner.estimates import Estimates
 from oddspan.mesh.planner.foresight import rehearse
 from oddspan.mesh.planner.graph import Graph
@@ -105,3 +105,16 @@ def test_a_shift_goes_on_while_its_hardest_worker_is_still_well_off(graph):
 
 def test_a_shift_lasts_longer_where_the_worst_off_pay_much_for_new_routes(graph):
     assert shift_rounds(graph, 2000, parcels_uc=20_000) > 1.3 * shift_rounds(graph, 2000)
+
+
+def test_side_aggregators_take_the_clusters_off_a_trunk_only_where_that_is_dear(graph):
+    tries, able, excess = Estimates(graph).tries(), np.ones(graph.size, bool), np.full(graph.size, -6.0)
+    stem = finish(trunk.grow(graph, tries, excess, able, trunk.Traffic()))
+    assert (sides.sprout(graph, stem, tries, excess, able, trunk.Traffic()) == stem).all()
+    excess[stem >= 0] = 3
+    able[::2] = stem[::2] >= 0
+    parents = sides.sprout(graph, stem, tries, excess, able, trunk.Traffic())
+    added = np.flatnonzero(parents != stem)
+    assert 2 <= len(added) <= 5
+    assert able[added].all() and (stem[added] < 0).all() and (stem[parents[added]] >= 0).all()
+    assert all(graph.edge(node, parents[node]) is not None for node in added)

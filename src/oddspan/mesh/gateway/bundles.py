@@ -34,13 +34,15 @@ class RouteBundles:
         """Of the leaves among those."""
         self._vouched: dict[int, dict[int, bytes]] = {}
         """By parent: the same, as they were in its last bundle."""
+        self._vouchers: dict[int, int] = {}
+        """The parents of all that have been sent so."""
 
     def form(
         self, schedule: Schedule, fallbacks: Mapping[int, Fallback], owed: Set[int], relays: Container[int]
     ) -> None:
         """This round's, of sensors whose routes are due. Parcels pass the `relays` anyway."""
         if schedule.name != self._schedule:
-            self._schedule, self._sendings, self._vouched = schedule.name, Counter(), {}
+            self._schedule, self._sendings, self._vouched, self._vouchers = schedule.name, Counter(), {}, {}
         routes, self._children = schedule.routes, {}
         sizes = {node: 1 for node in sorted(owed) if self._sendings[node] < _MOST_SENDINGS}
         sizes = sizes if len(sizes) > _MOST_ROUTES else {}
@@ -85,6 +87,7 @@ class RouteBundles:
             members += (children := self._children.get(node, []))
             self._nests |= dict.fromkeys(children, node)
             self._vouched[node] = {each: self._receipts[each] for each in children if each in self._receipts}
+            self._vouchers |= dict.fromkeys(self._vouched[node], node)
         self._sendings.update(members)
         return set(members)
 
@@ -93,7 +96,8 @@ class RouteBundles:
         return {node: each for parent in parents for node, each in self._vouched.pop(parent, {}).items()}
 
     def doubt(self, sensors: Set[int]) -> set[int]:
-        """No other receipt stands for theirs any more. Returns those that were last sent in a bundle."""
-        for node, parent in (nests := self.nests(sensors)).items():
+        """No other receipt stands for theirs any more. Returns those for which one did, or was to."""
+        parents = {node: self._vouchers.pop(node) for node in sensors & self._vouchers.keys()}
+        for node, parent in parents.items():
             self._vouched.get(parent, {}).pop(node, None)
-        return set(nests)
+        return set(parents)

@@ -361,7 +361,7 @@ class Shifts:
         ledger, current = self.ledger, self.ledger.current
         is_former = schedule[0] == self.graph.row and schedule[1] < current.name[1]
         if is_former and not ledger.coming and not aggregators <= ledger.owed:
-            known = sensors & current.routes.keys() & self.graph.positions.keys()
+            known = (sensors | aggregators) & current.routes.keys() & self.graph.positions.keys()
             ledger.owed |= {node for node in known if current.routes[node].schedule == current.name}
 
     def note_answers(self, helper: int, sensors: list[int], number: int) -> None:

@@ -34,8 +34,7 @@ def finish(planning: Generator[None, None, T]) -> T:
 def duty_uc(graph: Graph, parents: Ints, tries: Floats, traffic: Traffic) -> Floats:
     """What this trunk costs each sensor, if all join their nearest aggregators."""
     tree = {node: parent for node, parent in enumerate(parents.tolist()) if parent >= 0}
-    nearest = trunk.roots(graph.search(tries[graph.reverse] ** 2, [graph.root, *tree])[1])
-    sizes = np.bincount(nearest, minlength=graph.size)
+    sizes = trunk.nearest_sizes(graph, parents, tries)
     return trunk.time(graph, tree, graph.root, sizes, tries, traffic).load_uc
 
 

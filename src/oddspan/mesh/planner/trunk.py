@@ -160,7 +160,7 @@ def grow(
         around = graph.search(reach, target, within)[0] <= within
         around[on_trunk] = False
         taken_uc = hop_uc(np.sum((nearest == nearest[target]) & (distance > 1.5), dtype=float), traffic)[1]
-        forking = np.where(parents >= 0, prices * (_rise(duty_uc + taken_uc) - _rise(duty_uc)), 0)
+        forking = np.where(parents >= 0, prices * (rise(duty_uc + taken_uc) - rise(duty_uc)), 0)
         forks = forking[graph.heads] * (parents[graph.tails] < 0)
         way = _way(graph, costs + forks, np.flatnonzero(around), timely)
         given_up[target] = not way
@@ -170,22 +170,34 @@ def grow(
         yield
 
 
-def _rise(load_uc: Floats) -> Floats:
+def rise(load_uc: Floats) -> Floats:
     """By what part a shift with this load raises a sensor's price."""
-    rise: Floats = np.expm1(np.minimum(load_uc * lasting(), _MOST_RISE))
-    return rise
+    part: Floats = np.expm1(np.minimum(load_uc * lasting(), _MOST_RISE))
+    return part
+
+
+def _risk(tries: Floats, of: Floats, fading: bool) -> Floats:
+    """Of hops that take the tries `of`, in a mesh whose edges take `tries`. A usual one has 1."""
+    usual = np.percentile(tries, 20) if len(tries) else 1
+    power = _FADING_RISK_POWERS[is_rough(tries)] if fading else _RISK_POWER
+    risk: Floats = np.maximum(1, of / usual) ** power
+    return risk
+
+
+def risk_price(tries: Floats, fading: bool) -> Floats:
+    """By edge: what a hop costs beside the wear of its ends."""
+    return _HOP_PRICE * _risk(tries, tries, fading)
 
 
 def _hop_costs(graph: Graph, tries: Floats, prices: Floats, duty_uc: Floats, fading: bool) -> Floats:
     """By edge, from child to parent."""
-    usual = np.percentile(tries, 20) if len(tries) else 1
     tops = graph.heads == graph.root
     is_narrow = not fading and 2 * np.sum(prices[graph.tails[tops]] > 1) > tops.sum()
     wearing = np.where(tops & is_narrow, tries**_GATEWAY_POWER, tries)
-    power = _FADING_RISK_POWERS[is_rough(tries)] if fading else _RISK_POWER
-    risk, wear_risk = np.maximum(1, np.array([tries, wearing]) / usual) ** power
-    rise = _rise(duty_uc[graph.tails] * np.minimum(wearing, 4))
-    costs: Floats = (prices[graph.tails] + prices[graph.heads]) / 2 * rise * wear_risk + _HOP_PRICE * risk
+    wear = (
+        (prices[graph.tails] + prices[graph.heads]) / 2 * rise(duty_uc[graph.tails] * np.minimum(wearing, 4))
+    )
+    costs: Floats = wear * _risk(tries, wearing, fading) + risk_price(tries, fading)
     return costs
 
 
@@ -218,6 +230,12 @@ def roots(parents: Ints) -> Ints:
     while (above != (higher := above[above])).any():
         above = higher
     return above
+
+
+def nearest_sizes(graph: Graph, parents: Ints, tries: Floats) -> Ints:
+    """Of the clusters, if all join their nearest aggregators on this trunk."""
+    aggregators = [graph.root, *np.flatnonzero(parents >= 0).tolist()]
+    return np.bincount(roots(graph.search(tries[graph.reverse] ** 2, aggregators)[1]), minlength=graph.size)
 
 
 def depths(parents: Ints) -> list[int]:
