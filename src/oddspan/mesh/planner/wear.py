@@ -32,7 +32,7 @@ _RATION_DOWNLINKS: Final = 3
 the two is least where they are equal."""
 _WORST_OFF_UC: Final = 20
 """They spend so much more than a sensor whose price is 1."""
-IDLE_UC: Final = 150
+IDLE_UC: Final = 125
 """Sleep, and the cells of the fallback and the downlink."""
 _LEAF_UC: Final = 55
 _ROOT_UC: Final = 1400
