@@ -32,6 +32,18 @@ SILENCE_S = 3.5
 _REPORTS, _REPLIES = map(msgspec.msgpack.Decoder, (GatewayToStation, StationToGateway))
 
 
+class _NoMedians:
+    """The real ones have a thread and a file, which know nothing of simulated time."""
+
+    def __init__(self, *_):
+        pass
+
+    take = hear = __init__
+
+    def due(self):
+        return []
+
+
 class _Port(gateway.Port):
     async def _wait(self, round):
         await asyncio.sleep(0)
@@ -91,7 +103,10 @@ class Wired:
         """As after a reboot."""
         self.stop(row)
         with patch.multiple(
-            gateway, load_cluster=lambda _: self.cluster, load_site=lambda *_, **__: self.site
+            gateway,
+            load_cluster=lambda _: self.cluster,
+            load_site=lambda *_, **__: self.site,
+            GatewayMedians=_NoMedians,
         ):
             self.ports[row] = port = _Port("", row)
         port._uplink = SimpleNamespace(send=partial(self._send, row))

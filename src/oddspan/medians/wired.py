@@ -83,13 +83,12 @@ class GatewayMedians:
 
     def close(self) -> None:
         self._thread.later(self._work, 0)
-        self._thread.later(self._shut)
-        self._thread.shutdown()
+        self._thread.submit(self._shut).result()
 
     def _wake(self) -> None:
         if not self._is_woken:
             self._is_woken = True
-            with suppress(RuntimeError):  # It has been closed.
+            with suppress(RuntimeError):  # The interpreter is ending.
                 self._thread.later(self._work, UNDATED_ROUNDS)
 
     def _work(self, undated_rounds: int) -> None:
