@@ -10,6 +10,7 @@ from harness.feeds import wired_site
 from harness.made_servers import chirpstack, csijson, things_stack
 from oddspan.cli.main import app
 from oddspan.errors import UserError
+from oddspan.feed.sources import fits
 
 TIME = "2026-03-25T08:00:00Z"
 TOPIC = "--topic", "mqtt://broker/pier/#"
@@ -92,6 +93,31 @@ def test_a_sample_that_gives_no_record_adds_nothing(add, content):
 def test_line_protocol_is_not_taken_for_a_table(add):
     done, table = add("strain,host=a,sensor=H1 value=601.1 1774425600000000000", *TOPIC, "--yes")
     assert table is None and 'give Telegraf data_format = "json"' in done.output
+
+
+@pytest.mark.parametrize(
+    ("name", "is_linked", "later", "other"),
+    [
+        ("Pier1_2027-03-01.dat", False, "Pier1_2027-04-02.dat.gz", "Pier2_2027-03-01.dat"),
+        ("pier.csv.1", False, "pier.csv", "deck.csv"),
+        ("pier-1.csv", False, "pier-1.csv.1", "pier-2.csv"),
+        ("days/day-3.csv", True, "days/day-14.csv", "days/notes.csv"),
+        ("days/Table1_20270301.csv", True, "days/Table1_20270302.csv", "days/Table2_20270302.csv"),
+        ("2027-03-01/pier.csv", True, "2027-03-02/pier.csv", "2027-03-02/deck.csv"),
+    ],
+)
+def test_the_proposed_paths_have_the_logger_s_later_files_and_no_other_s(
+    tmp_path, name, is_linked, later, other
+):
+    site, home = wired_site(tmp_path / "site").folder, tmp_path / "logger"
+    (sample := home / name).parent.mkdir(parents=True)
+    sample.write_text(f"time,H1\n{TIME},601\n")
+    if is_linked:
+        (sample := home / "current.csv").symlink_to(name)
+    CliRunner().invoke(app, ["add-source", str(sample), "--site", str(site), "--yes", "--name", "pier"])
+    paths = tomllib.loads((site / "site.toml").read_text())["sources"]["pier"]["paths"]
+    found = [any(fits(str(home / each), pattern) for pattern in paths) for each in (name, later, other)]
+    assert found == [True, True, False]
 
 
 def test_a_name_is_not_added_twice(add):

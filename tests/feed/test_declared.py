@@ -303,3 +303,9 @@ def test_pins_are_shown_through_restarts_until_their_source_is_declared(begin, p
         bench.restart()
     bench.revise(wired_site(tmp_path / "revised", more=declared(path)))
     assert bench.run() == [] and bench.feed.pins == []
+
+
+def test_a_wired_site_s_revision_tells_of_no_links(begin, tmp_path):
+    bench, _ = begin()
+    bench.revise(wired_site(tmp_path / "revised", 9))
+    assert [*bench.history.revisions[-1].changes][1:] == ["1 sensor added: H9"]

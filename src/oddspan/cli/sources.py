@@ -28,7 +28,9 @@ def add_source(
     name: Annotated[str | None, typer.Option(help="The source's name. Default: the sample's.")] = None,
     paths: Annotated[
         list[str] | None,
-        typer.Option(metavar="GLOB", help="The files to read. Default: the sample, and its rotated copies."),
+        typer.Option(
+            metavar="GLOB", help="The files to read. Default: the sample, and its like by rotation."
+        ),
     ] = None,
     topic: Annotated[
         str | None, typer.Option(metavar="URL", help="For a message: mqtt://HOST/TOPIC, with any wildcards.")
@@ -49,7 +51,7 @@ def add_source(
     name, path = name or re.sub(r"[^A-Za-z0-9_-]+", "_", sample.stem), opened.paths["site.toml"]
     if any(each.name == name for each in opened.settings.sources):
         raise UserError(f"the site has a source {name!r} already; edit that, or give another --name")
-    globs = [*map(_from_anywhere, paths or ())] or [f"{glob.escape(str(sample.absolute()))}*"] * (not topic)
+    globs = [*map(_from_anywhere, paths or ())] or _globs_of(sample.absolute()) * (not topic)
     given = {key: each for key, each in {"topic": topic, "paths": globs}.items() if each}
     given |= map(_setting, settings or ())
     while not (text := _proposed(opened, sample, name, given)):
@@ -89,6 +91,21 @@ def _proposed(site: "Site", sample: Path, name: str, given: dict[str, Any]) -> s
     text = f"{path.read_text('utf-8-sig').rstrip()}\n\n{own}"
     _show(preview := reader.read(parse_settings(text, path).sources[-1]))
     return text if preview.records else None
+
+
+def _globs_of(sample: Path) -> list[str]:
+    """For it and its rotated copies, and for its series if it is a link or has a date in its name."""
+    from oddspan.feed.globs import glob_of, series_of, unrotated
+
+    globs, target = [f"{glob.escape(str(sample))}*"], str(sample.resolve())
+    if sample.is_symlink():
+        return [
+            *globs,
+            glob_of(target, str(sample.with_name(Path(series_of(target)).name))).rstrip("*") + "*",
+        ]
+    if (plain := sample.with_name(unrotated(sample.name))) != sample:
+        return [f"{glob.escape(str(plain))}*", glob_of(str(sample), str(plain)).rstrip("*") + "*"]
+    return globs
 
 
 def _from_anywhere(pattern: str) -> str:

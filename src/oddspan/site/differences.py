@@ -188,5 +188,5 @@ def _links(old: Site, new: Site) -> Iterator[str]:
         "gone": len(before.a) - len(was),
         "with another loss": int((before.loss[was] != after.loss[now]).sum()),
     }
-    if any(counts.values()):
+    if any(counts.values()) and not (old.wired and new.wired):
         yield "links: " + ", ".join(f"{count:,} {change}" for change, count in counts.items() if count)
