@@ -27,6 +27,7 @@ from oddspan.api.models import (
     Event,
     Intervals,
     MeshHealth,
+    Outline,
     Overview,
     Problem,
     RangedRound,
@@ -159,6 +160,17 @@ class StationSource:
 
     def rounds(self, wanted: range) -> Iterator[bytes]:
         return self._pages("rounds", wanted.start - 1, len(wanted))
+
+    def outlines(self, wanted: range) -> Iterator[bytes]:
+        """A station of an earlier release has none."""
+        with self._reading() as client:
+            if not client.get(f"{self._url}/api/outlines?limit=0").is_success:
+                return
+            while wanted and (
+                page := self._page(client, "outlines", list[msgspec.Raw], after=wanted.start - 1)
+            ):
+                yield from map(bytes, page)
+                wanted = range(decode(bytes(page[-1]), Outline).last.round + 1, wanted.stop)
 
     def values(self, wanted: range) -> Iterator[bytes]:
         with self._reading() as client:

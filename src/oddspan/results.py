@@ -21,6 +21,7 @@ from oddspan.api.models import (
     Event,
     Histograms,
     Layout,
+    Outline,
     Overview,
     Revision,
     Round,
@@ -119,11 +120,30 @@ class Results:
 
         It has the round's number and time, and its `unreached` are those that none of them has reached.
         """
-        rounds, late = self._within(rounds), dict[int, list[bytes]]()
+        rounds = self._within(rounds)
+        yield from self._fullest(rounds, self._late_by_round(rounds))
+
+    def outlined(self, rounds: Rounds) -> Iterator[Round | Outline]:
+        """As `fullest`, but an outline without late verdicts stands for all but the last of its rounds."""
+        late = self._late_by_round(rounds)
+        for part in parts_of(rounds):
+            for outline in (decode(body, Outline) for body in self._source.outlines(part)):
+                own = range(outline.first, outline.last.round + 1)
+                if own[0] in part and own[-1] in part and late.keys().isdisjoint(own):
+                    yield from self._fullest(range(part.start, own.start), late)
+                    yield from (outline, outline.last)
+                    part = range(own.stop, part.stop)
+            yield from self._fullest(part, late)
+
+    def _late_by_round(self, rounds: Rounds) -> dict[int, list[bytes]]:
+        late = dict[int, list[bytes]]()
         for body, number in zip(self._source.late(), self._source.late_rounds(), strict=False):
             if number in rounds:
                 late.setdefault(number, []).append(body)
-        for own in self.rounds(rounds):
+        return late
+
+    def _fullest(self, rounds: Rounds, late: dict[int, list[bytes]]) -> Iterator[Round]:
+        for own in self.rounds(rounds) if rounds else ():
             yield _fullest(own, [decode(body, Round) for body in late.pop(own.round, ())])
 
     def late_rows(

@@ -6,9 +6,9 @@ from itertools import pairwise
 from typing import Final, NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
-from oddspan.api.models import Intervals, Overview, Round, SiteInfo
+from oddspan.api.models import Intervals, Outline, Overview, Round, SiteInfo
 
 STANDSTILL: Final = 1.5
 """Two rounds that lie so many usual intervals apart have a standstill between them."""
@@ -30,25 +30,30 @@ def seconds(time: str) -> float:
     return datetime.fromisoformat(time).timestamp()
 
 
+def time_in(outline: Outline, round: int) -> float:
+    first_s = seconds(outline.time)
+    return first_s + (round - outline.first) * (seconds(outline.last.time) - first_s) / outline.rounds
+
+
 def intervals_s(
-    round_times: Sequence[RoundTime], site: Overview | SiteInfo, saved: Intervals | None
+    round_times: ArrayLike, site: Overview | SiteInfo, saved: Intervals | None
 ) -> tuple[NDArray[np.float64], list[bool]]:
-    """How long each round stands for, and whether that is on record. If not, it is the least that it can be.
+    """How long each `RoundTime` stands for, and whether that is on record. If not, that is the least.
 
     A round has the interval of the download that dated it. Two can give it the same time, and then the last
     that has a record for it counts. Versions up to 0.2.0 saved no downloads. One of their rounds has the
     site's own interval if the next is just that much later.
     """
-    rounds, times_s = map(np.array, zip(*round_times, strict=True))
-    steps_s, own_s = np.diff(times_s), np.full(len(round_times), float(site.round_seconds))
+    rounds, times_s = np.asarray(round_times, np.float64).T
+    steps_s, own_s = np.diff(times_s), np.full(len(rounds), float(site.round_seconds))
     if saved is None:  # Only the folder of a `run` lacks them, and a run never stands still.
-        return np.append(steps_s, steps_s[-1]) if len(steps_s) else own_s, [True] * len(round_times)
+        return np.append(steps_s, steps_s[-1]) if len(steps_s) else own_s, [True] * len(rounds)
     former = rounds < saved.former_rounds
     stated = ~former
     if site.interval_seconds:
         fits = former & np.append(1000 * np.abs(steps_s - site.interval_seconds) <= _ROUNDING_MS, False)
         own_s[fits], stated = site.interval_seconds, stated | fits
-    recorded = np.zeros(len(round_times), bool)
+    recorded = np.zeros(len(rounds), bool)
     for each in saved.downloads:
         records = rounds - each.first_round
         fits = np.abs(each.start_ms + 1000 * (records * each.interval_seconds - times_s)) <= _ROUNDING_MS

@@ -177,6 +177,30 @@ class Round(PendingRound):
 
 
 @dataclass(frozen=True)
+class Outline:
+    """The exact and evenly spaced rounds from `first`, at `time`, up to the `last`, which is given whole.
+
+    They have its revision, and its channels with too few readings. In none of them is a part blind.
+    Before the last, so many were `complete`, and so many `missed` each sensor. The `thinnest` round lacked
+    `most_missed`. Each outlier is `listed` with its channel, and its last round, value and distance.
+    """
+
+    first: int
+    time: str
+    last: Round
+    complete: int
+    missed: dict[str, int]
+    thinnest: int
+    most_missed: int
+    listed: dict[str, tuple[str, int, float, float]]
+
+    @property
+    def rounds(self) -> int:
+        """Before the last."""
+        return self.last.round - self.first
+
+
+@dataclass(frozen=True)
 class SensorRange:
     """So many `sensors` that follow each other in the roster, from the `first` to the `last`."""
 

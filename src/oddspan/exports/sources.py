@@ -43,6 +43,9 @@ class ResultSource(Protocol):
 
     def rounds(self, wanted: range) -> Iterator[bytes]: ...
 
+    def outlines(self, wanted: range) -> Iterator[bytes]:
+        """Those that begin in these rounds, in order. It may have none."""
+
     def values(self, wanted: range) -> Iterator[bytes]:
         """At least one `RoundValues` for each round. Here `wanted` may have a step."""
 
@@ -99,6 +102,9 @@ class RunSource:
 
     def rounds(self, wanted: range) -> Iterator[bytes]:
         return islice(self._lines("rounds"), wanted.start, wanted.stop)
+
+    def outlines(self, wanted: range) -> Iterator[bytes]:
+        return iter(())
 
     def values(self, wanted: range) -> Iterator[bytes]:
         return islice(self._lines("values"), wanted.start, wanted.stop, wanted.step)

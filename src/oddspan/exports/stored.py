@@ -127,6 +127,13 @@ class StoreSource:
     def rounds(self, wanted: range) -> Iterator[bytes]:
         return map(whole, map(self._views.round, self._entries(wanted)))
 
+    def outlines(self, wanted: range) -> Iterator[bytes]:
+        with self._index() as index:
+            found = index.histories.outlines.after(wanted.start - 1, sys.maxsize)
+        with self._reading():
+            for each in (each for each in found if each.first in wanted):
+                yield self._views.outline(each, *self._reader.rounds(each.last, 1))
+
     def values(self, wanted: range) -> Iterator[bytes]:
         with self._reading():
             for entry in self._entries(wanted):

@@ -15,6 +15,7 @@ import numpy as np
 from oddspan.alarms.runs import ListRun, RunKind, Runs, blocks_holding, blocks_tiling
 from oddspan.api.backend import Unavailable
 from oddspan.api.periods import BLOCK_ROUNDS, BlockTimes
+from oddspan.history.outlines import Outlines
 from oddspan.history.segments import Segment, SegmentLost
 from oddspan.log.decision import Decision
 from oddspan.log.values import sensors_with_values
@@ -60,6 +61,7 @@ class Histories:
         """Sensors that are known to be filed under the present block of rounds."""
         self.folder: Path | None = None
         """For the segments. Only a station names one."""
+        self.outlines = Outlines(db)
         self._due_rows = SEGMENT_ROWS - db.execute(f"SELECT count(*) FROM ({_ROWS})").fetchone()[0]
         self._unwritten = Trouble("sensors' older histories can be written again")
 
@@ -72,6 +74,7 @@ class Histories:
             raise Unavailable(f"sensors' histories are filed for {self.rounds:,} of {rounds:,} rounds so far")
 
     def take(self, decision: Decision, site: Site) -> None:
+        self.outlines.take(decision, site)
         changes = self._db.total_changes
         # A saved round never changes, so one that lists a sensor twice must not stop the filing for ever.
         self._db.executemany(

@@ -8,6 +8,8 @@ from datetime import UTC, datetime
 from itertools import islice
 from typing import Final, Literal, TypedDict
 
+import msgspec
+
 from oddspan.alarms.absences import absence_severity
 from oddspan.alarms.drifts import DAY_MS, StoredDrift
 from oddspan.alarms.events import Rise, StoredAction, StoredAlarm, StoredSample
@@ -20,6 +22,7 @@ from oddspan.alarms.stretches import is_among, overlay, union
 from oddspan.alarms.works import works_name
 from oddspan.api import models
 from oddspan.api.fetched import PastValue
+from oddspan.api.long import whole
 from oddspan.api.times import iso, unix_ms
 from oddspan.api.views import NAMED, VIEW_RANGES, Views
 from oddspan.history.episodes import (
@@ -29,7 +32,9 @@ from oddspan.history.episodes import (
     NumberedWorksEvent,
 )
 from oddspan.history.index import AlarmIndex
+from oddspan.history.outlines import StoredOutline
 from oddspan.log.decision import Ranges, members
+from oddspan.log.record import RoundRecord
 from oddspan.protocol.battery import LOW_PARTS, PARTS
 from oddspan.site.model import Site
 from oddspan.site.nearest import nearest
@@ -249,6 +254,32 @@ class AlarmViews(Views):
             reading=None,
             action=None,
             reason=outage,
+        )
+
+    def outline(self, outline: StoredOutline, last: RoundRecord) -> bytes:
+        """The JSON of a `models.Outline`."""
+        then = self.under(outline.revision)
+        names, channels = then._site.names, then._site.channels_of([*outline.listed]).tolist()
+        listed = {
+            names[sensor]: (
+                then.channels[own].name,
+                round,
+                then._units(own, value),
+                then._units(own, distance),
+            )
+            for own, (sensor, (round, value, distance)) in zip(channels, outline.listed.items(), strict=True)
+        }
+        return msgspec.json.encode(
+            {
+                "first": outline.first,
+                "time": self.time(outline.first),
+                "last": msgspec.Raw(whole(self.round(last))),
+                "complete": outline.complete,
+                "missed": {names[sensor]: count for sensor, count in outline.missed.items()},
+                "thinnest": outline.thinnest[0],
+                "most_missed": outline.thinnest[1],
+                "listed": listed,
+            }
         )
 
     def run(self, run: ListRun) -> models.Run:

@@ -5,6 +5,9 @@ from datetime import time
 from functools import cached_property
 from typing import Final
 
+import numpy as np
+from numpy.typing import ArrayLike
+
 from oddspan.api.exceedances import Exceedance
 from oddspan.api.intervals import RoundTime, intervals_s, seconds
 from oddspan.api.models import PLAYED_OUT, Event, Overview, Revision, Round
@@ -16,6 +19,8 @@ from oddspan.report.losses import Losses
 from oddspan.report.service import Availability, Margins, RoundIntervals
 from oddspan.results import Results, When, moment
 
+OUTLINED_ROUNDS: Final = 20_000
+"""A longer period is read in outline. Its bars then spread a stretch's few lost readings evenly over it."""
 _NO_ROUND: Final = "no saved round lies in that period"
 
 
@@ -100,7 +105,8 @@ def gather(results: Results, start: When | None, end: When | None) -> PeriodFact
     slowest = max((pace for *_, pace in revisions[0].slow), default=0)
     for each in results.fullest(range(max(rounds.start - slowest, 0), rounds.start)) if slowest else ():
         losses.recall(each, revisions[0].revision)
-    verdicts = listings.passing(results.fullest(selected), late)
+    read = results.outlined if len(selected) >= OUTLINED_ROUNDS else results.fullest
+    verdicts = listings.passing(read(selected), late)
     service = Availability.of(verdicts, losses, lambda own: _intervals(before, own, after, site), margins)
     if service.end_s <= service.start_s:
         raise UserError(_NO_ROUND)
@@ -131,12 +137,11 @@ def gather(results: Results, start: When | None, end: When | None) -> PeriodFact
 
 
 def _intervals(
-    before: list[RoundTime], own: list[RoundTime], after: list[RoundTime], site: Overview
+    before: list[RoundTime], own: ArrayLike, after: list[RoundTime], site: Overview
 ) -> RoundIntervals:
     """`before` and `after` have the round on that side of the period's own, if there is one."""
-    around_s, stated = intervals_s([*before, *own, *after], site, site.intervals)
+    parts = [np.reshape(each, (-1, 2)) for each in (before, own, after)]
+    around_s, stated, count = *intervals_s(np.concatenate(parts), site, site.intervals), len(parts[1])
     lead = (before[-1].time_s, float(around_s[0])) if before else None
-    stated = (stated if before else [True, *stated])[: 1 + len(own)]
-    return RoundIntervals(
-        around_s[len(before) :][: len(own)], lead, after[0].time_s if after else None, stated
-    )
+    stated = (stated if before else [True, *stated])[: 1 + count]
+    return RoundIntervals(around_s[len(before) :][:count], lead, after[0].time_s if after else None, stated)

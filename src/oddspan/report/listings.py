@@ -5,8 +5,9 @@ from dataclasses import replace
 from heapq import merge
 from typing import NamedTuple
 
-from oddspan.api.intervals import seconds
-from oddspan.api.models import ChannelInfo, LimitName, Revision, Round
+from oddspan.api.intervals import seconds, time_in
+from oddspan.api.models import ChannelInfo, LimitName, Outline, Revision, Round
+from oddspan.api.times import iso
 from oddspan.exceedances.rule import WIDE
 
 
@@ -52,9 +53,9 @@ def beyond_limits(verdict: Round) -> dict[str, str]:
     return {sensor: name for name, channel in channels for each in channel.beyond for sensor in each.sensors}
 
 
-def _order(verdict: Round) -> tuple[float, int]:
+def _order(verdict: Round | Outline) -> tuple[float, int]:
     """Of those on one moment, the fullest has the last word."""
-    return seconds(verdict.time), verdict.covered
+    return seconds(verdict.time), verdict.covered if isinstance(verdict, Round) else 0
 
 
 class Listings:
@@ -73,13 +74,16 @@ class Listings:
     def was_read(self, sensor: str) -> bool:
         return self._unread is not None and sensor not in self._unread
 
-    def passing(self, rounds: Iterable[Round], late: Iterable[Round]) -> Iterator[Round]:
+    def passing(self, rounds: Iterable[Round | Outline], late: Iterable[Round]) -> Iterator[Round | Outline]:
         """Takes both in the order of their times, and passes the rounds on."""
         tagged = ((each, True) for each in rounds), ((each, False) for each in sorted(late, key=_order))
         number = 0
         for verdict, is_round in merge(*tagged, key=lambda each: _order(each[0])):
-            number = verdict.round if is_round else number
-            self._take(verdict if is_round else replace(verdict, round=number))
+            if isinstance(verdict, Outline):
+                self._take_outline(verdict)
+            else:
+                number = verdict.round if is_round else number
+                self._take(verdict if is_round else replace(verdict, round=number))
             if is_round:
                 yield verdict
 
@@ -92,17 +96,24 @@ class Listings:
             for each in channel.threshold
         }
 
+    def _take_outline(self, outline: Outline) -> None:
+        """Each sensor that it lists has been read again by its last round."""
+        self._read_all_but({name for name, n in outline.missed.items() if n == outline.rounds}, outline.last)
+        for name, (channel, round, value, distance) in outline.listed.items():
+            time_s, settings = time_in(outline, round), self._settings[outline.last.revision, channel]
+            self.latest[name] = Listing(round, iso(int(1000 * time_s + 0.5)), value, distance, settings)
+
+    def _read_all_but(self, missing: set[str], verdict: Round) -> None:
+        unjudged = {name for name, channel in verdict.channels.items() if channel.too_few}
+        self._unread = missing if self._unread is None else self._unread & missing
+        self.lasting = {
+            name for name in self.lasting if name in missing or self.latest[name].settings.name in unjudged
+        }
+        self.beyond = {name: own for name, own in self.beyond.items() if name in missing}
+
     def _take(self, verdict: Round) -> None:
         if verdict.status in ("complete", "partial"):
-            unjudged = {name for name, channel in verdict.channels.items() if channel.too_few}
-            missing = {*verdict.unreached, *verdict.no_reading}
-            self._unread = missing if self._unread is None else self._unread & missing
-            self.lasting = {
-                name
-                for name in self.lasting
-                if name in missing or self.latest[name].settings.name in unjudged
-            }
-            self.beyond = {name: own for name, own in self.beyond.items() if name in missing}
+            self._read_all_but({*verdict.unreached, *verdict.no_reading}, verdict)
         listed = self.of(verdict)
         for name, channel in verdict.channels.items():
             settings = self._settings[verdict.revision, name]

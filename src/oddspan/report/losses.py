@@ -12,17 +12,11 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from oddspan.api.criteria import criteria_in
-from oddspan.api.models import Layout, Place, Revision, Round
+from oddspan.api.models import Layout, Outline, Place, Revision, Round
+from oddspan.history.outlines import ALONG, FEW, most_missing
 from oddspan.settings.relays import RELAY
 from oddspan.site.alarming import Criteria
 
-_MOST_SHARE: Final = 0.05
-"""Of a channel, as on the dashboard."""
-_FEW: Final = 5
-_FEW_SHARE: Final = 0.25
-"""So many dead sensors are no part of the structure, unless they are over this share of a small channel."""
-_STRETCH: Final = 100
-"""Sensors in a row along the structure. Half of them are a part, however many more the site has."""
 _APART_SHARE: Final = 0.25
 """Missing sensors lie apart if so much of a stretch lies between them."""
 _MOST_STRETCHES: Final = 3
@@ -87,7 +81,7 @@ class ReportRoster:
         """Those with a known place, in the order of the structure, and parted where they lie apart."""
         along = sorted(filter(self.ranks.__contains__, names), key=self.ranks.__getitem__)
         steps = np.diff([self.ranks[name] for name in along])
-        cuts = (np.flatnonzero(steps > max(_APART_SHARE * min(_STRETCH, len(self.ranks)), _FEW)) + 1).tolist()
+        cuts = (np.flatnonzero(steps > max(_APART_SHARE * min(ALONG, len(self.ranks)), FEW)) + 1).tolist()
         return [along[start:stop] for start, stop in pairwise([0, *cuts, len(along)]) if along]
 
     def _blind_part(self, missing: tuple[str, ...]) -> frozenset[str]:
@@ -106,10 +100,10 @@ class ReportRoster:
         part = set[str]()
         for channel, names in by_channel.items():
             size = self.sizes[channel]
-            if len(names) > max(_MOST_SHARE * size, min(_FEW, _FEW_SHARE * size)) and not self._idle(channel):
+            if len(names) > most_missing(size) and not self._idle(channel):
                 part.update(names)
         along = sorted(filter(self.ranks.__contains__, missing), key=self.ranks.__getitem__)
-        width = min(_STRETCH, len(self.ranks))
+        width = min(ALONG, len(self.ranks))
         most = width // 2 + 1
         ranks, inside = np.array([self.ranks[name] for name in along]), np.zeros(len(along), bool)
         if len(along) >= most:
@@ -158,11 +152,7 @@ class Losses:
             self._overdue(earlier, None, self.roster(revision))
 
     def take(self, round: Round, following: Round | None) -> RoundLoss:
-        if round.revision != self._revision:
-            self._credit()
-            self._revision = round.revision
-        roster = self.roster(round.revision)
-        self.criteria[round.revision] = roster.criteria
+        roster = self._enter(round.revision)
         self.last_heard = self.last_heard if round.status == "refused" else round
         if round.status not in ("complete", "partial"):
             return RoundLoss(0, 0, frozenset())
@@ -176,6 +166,25 @@ class Losses:
             name: (round.round, roster.places.get(name)) for name in part - self._in_part.keys()
         }
         return loss
+
+    def take_outline(self, outline: Outline) -> float:
+        """Returns the share of its readings that were covered. It has no slow sensor, and no blind part."""
+        last = outline.last
+        self._enter(last.revision)
+        self.missed.update(outline.missed)
+        self._exact += outline.rounds
+        self._last_read, self._compared = {}, set()
+        self._leave_part(set(self._in_part), outline.first)
+        due = outline.rounds * (last.covered + len(last.unreached) + len(last.no_reading))
+        return 1 - sum(outline.missed.values()) / due if due else 0
+
+    def _enter(self, revision: int) -> ReportRoster:
+        if revision != self._revision:
+            self._credit()
+            self._revision = revision
+        roster = self.roster(revision)
+        self.criteria[revision] = roster.criteria
+        return roster
 
     def _overdue(
         self, round: Round, following: Round | None, roster: ReportRoster

@@ -31,7 +31,9 @@ class Plot(NamedTuple):
 class Axis:
     """Rounds' times as places that never go back. Where the times do, the places go on by `step_s`."""
 
-    def __init__(self, times_s: Sequence[float], step_s: float | NDArray[np.float64]) -> None:
+    def __init__(
+        self, times_s: Sequence[float] | NDArray[np.float64], step_s: float | NDArray[np.float64]
+    ) -> None:
         steps_s = np.diff(times_s, prepend=times_s[:1])
         (turns,) = np.nonzero(steps_s < 0)
         shifts_s = np.cumsum(np.where(steps_s < 0, step_s - steps_s, 0))

@@ -13,10 +13,10 @@ from itertools import chain, groupby, pairwise
 from typing import Literal, NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
-from oddspan.api.intervals import STANDSTILL, RoundTime, seconds
-from oddspan.api.models import Round, Status
+from oddspan.api.intervals import STANDSTILL, RoundTime, seconds, time_in
+from oddspan.api.models import Outline, Round, Status
 from oddspan.report.losses import Losses
 from oddspan.report.plot import Axis
 from oddspan.site.alarming import Criteria
@@ -66,6 +66,8 @@ class Margins(NamedTuple):
 
 
 class _Tally(NamedTuple):
+    """Of a round. That of an outline has its thinnest one's number, time and `missing`."""
+
     round: int
     time_s: float
     status: str
@@ -75,6 +77,7 @@ class _Tally(NamedTuple):
     covered_share: float
     revision: int
     too_few: tuple[str, ...]
+    outline: Outline | None = None
 
     @property
     def exact(self) -> bool:
@@ -99,18 +102,19 @@ class Availability:
     @classmethod
     def of(
         cls,
-        rounds: Iterable[Round],
+        rounds: Iterable[Round | Outline],
         losses: Losses,
-        intervals: Callable[[list[RoundTime]], RoundIntervals],
+        intervals: Callable[[ArrayLike], RoundIntervals],
         period: Margins,
     ) -> "Availability":
         """`losses` is filled on the way."""
         tallies = [
             _tally(each, following, losses) for each, following in pairwise(chain(rounds, [None])) if each
         ]
-        times_s = [each.time_s for each in tallies]
-        round_times = [RoundTime(each.round, each.time_s) for each in tallies]
-        own_s, before, next_s, stated = intervals(round_times or [period.before])
+        owners, numbers, times_s = _each_round(tallies)
+        own_s, before, next_s, stated = intervals(
+            np.column_stack([numbers, times_s]) if tallies else [period.before]
+        )
         losses.close()
         first_s, usual_s = max(float(own_s[0]), before[1] if before else 0), float(own_s[-1])
         axis = Axis(times_s, np.roll(own_s, 1))
@@ -128,18 +132,22 @@ class Availability:
 
         lacks = [_lack(each, losses) for each in tallies]
         shares = [(not lack, each.covered_share) for each, lack in zip(tallies, lacks, strict=True)]
-        totals_s = np.cumsum([(0, 0), *(np.reshape(shares, (-1, 2)) * (ends_s - starts_s)[:, None])], axis=0)
+        served_s = np.reshape(shares, (-1, 2))[owners] * (ends_s - starts_s)[:, None]
+        totals_s = np.concatenate([[(0, 0)], served_s]).cumsum(axis=0)
         # After its newest round, a station knows by itself whether it stands still.
-        known = [*stated[: len(tallies)], stated[-1] or next_s is None]
+        known = [*stated[: len(owners)], stated[-1] or next_s is None]
         between = _standstills(starts_s, ends_s, start_s, end_s, known)
-        gaps = [*_runs(tallies, lacks, starts_s, ends_s), *between]
+        gaps = [*_runs(numbers, [lacks[each] for each in owners.tolist()], starts_s, ends_s), *between]
+        statuses = Counter(each.status for each in tallies if not each.outline)
+        for outline in (each.outline for each in tallies if each.outline):
+            statuses.update(complete=outline.complete, partial=outline.rounds - outline.complete)
         return cls(
             axis,
             start_s,
             end_s,
             first_s,
             usual_s,
-            Counter(each.status for each in tallies),
+            statuses,
             sorted(gaps, key=lambda gap: gap.start_s),
             max((each for each in tallies if each.exact), key=lambda each: each.missing, default=None),
             next((each for each in reversed(tallies) if each.exact), None),
@@ -183,8 +191,28 @@ class Availability:
         return list(map(Slice, *(each.tolist() for each in columns)))
 
 
-def _tally(round: Round, following: Round | None, losses: Losses) -> _Tally:
-    missing, share, resting = losses.take(round, following)
+def _each_round(tallies: list[_Tally]) -> tuple[NDArray[np.int64], NDArray[np.int64], NDArray[np.float64]]:
+    """Its place among the tallies, its number and its time."""
+
+    def extent(tally: _Tally) -> tuple[int, int, float, float]:
+        if not (outline := tally.outline):
+            return 1, tally.round, tally.time_s, 0
+        first_s = seconds(outline.time)
+        return outline.rounds, outline.first, first_s, (seconds(outline.last.time) - first_s) / outline.rounds
+
+    counts, firsts, firsts_s, steps_s = np.reshape([*map(extent, tallies)], (-1, 4)).T
+    owners = np.arange(len(tallies)).repeat(counts.astype(np.int64))
+    places = np.arange(len(owners)) - (counts.cumsum() - counts)[owners]
+    return owners, (firsts[owners] + places).astype(np.int64), firsts_s[owners] + places * steps_s[owners]
+
+
+def _tally(round: Round | Outline, following: Round | Outline | None, losses: Losses) -> _Tally:
+    if isinstance(round, Outline):
+        last, thinnest = round.last, (round.thinnest, time_in(round, round.thinnest), "partial", None)
+        too_few = tuple(name for name, verdict in last.channels.items() if verdict.too_few)
+        share = losses.take_outline(round)
+        return _Tally(*thinnest, last.covered, round.most_missed, share, last.revision, too_few, round)
+    missing, share, resting = losses.take(round, following if isinstance(following, Round) else None)
     too_few = tuple(
         name for name, verdict in round.channels.items() if verdict.too_few and name not in resting
     )
@@ -243,7 +271,7 @@ def _site_time_s(status: Status, end_s: float, usual_s: float) -> float:
 
 
 def _runs(
-    tallies: list[_Tally],
+    numbers: NDArray[np.int64],
     lacks: list[tuple[Lack, tuple[str, ...]] | None],
     starts_s: NDArray[np.float64],
     ends_s: NDArray[np.float64],
@@ -251,11 +279,11 @@ def _runs(
     """A standstill cuts a run of rounds in two, so that no time counts twice."""
     stretches = np.cumsum(np.append(False, starts_s[1:] > ends_s[:-1])).tolist()
     kinds = [lack[0] if lack else None for lack in lacks]
-    for (what, _), group in groupby(range(len(tallies)), lambda at: (kinds[at], stretches[at])):
+    for (what, _), group in groupby(range(len(lacks)), lambda at: (kinds[at], stretches[at])):
         if what:
             run = list(group)
             reasons = dict.fromkeys(reason for at in run if (lack := lacks[at]) for reason in lack[1])
-            rounds = range(tallies[run[0]].round, tallies[run[-1]].round + 1)
+            rounds = range(numbers[run[0]], numbers[run[-1]] + 1)
             yield ServiceGap(float(starts_s[run[0]]), float(ends_s[run[-1]]), rounds, what, list(reasons))
 
 

@@ -6,10 +6,11 @@ from typing import Annotated, Final
 from fastapi import APIRouter, HTTPException, Query, Response
 
 from oddspan.alarms.notes import Pin
-from oddspan.api.models import PinChange, RoundValues, SensorValue, Trend, Watched
+from oddspan.api.models import Outline, PinChange, RoundValues, SensorValue, Trend, Watched
 from oddspan.api.periods import NEVER_MS
 from oddspan.api.times import unix_ms
-from oddspan.api.trends import POINTS
+from oddspan.api.trends import POINTS, saved_entries
+from oddspan.history.outlines import StoredOutline
 from oddspan.log.decision import ranges
 from oddspan.web.actions import UNKNOWN, Key, Signed, nonce_for, save_once, sensor_number
 from oddspan.web.mistakes import Moment
@@ -40,6 +41,17 @@ async def values(station: Station, after: After = -1, limit: Limit = 100) -> Res
     rounds = range(after + 1, station.watch.rounds)[: min(limit, MAX_PAGE)]
     await station.sensor_values.take_late()
     return JsonPage(await station.sensor_values.of_rounds(rounds))
+
+
+@router.get("/outlines", response_model=list[Outline])
+async def outlines(station: Station, after: After = -1, limit: Limit = 100) -> Response:
+    """Stretches of alike rounds that begin after that round, for long reports. Other rounds lie between."""
+    found = await station.ask(lambda index: index.histories.outlines.after(after, min(limit, MAX_PAGE)))
+
+    def shown(each: StoredOutline) -> bytes:
+        return station.views.outline(each, *saved_entries(station.backend, range(each.last, each.last + 1)))
+
+    return JsonPage([await in_turn(shown, each) for each in found])
 
 
 @router.get("/late/rounds", response_model=list[int])

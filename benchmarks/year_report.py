@@ -1,0 +1,77 @@
+"""The report of a long period on the built-in bridge, from a station's folder and from its URL.
+
+    python -m benchmarks.year_report FOLDER [--days 365]
+
+The rounds are real decisions, repeated. A tenth of them lack a few sensors, 3 gauges are dead, and one round
+in 10,000 is incomplete. Filing a year's rounds takes about a quarter of an hour.
+"""
+
+import argparse
+import random
+from contextlib import closing
+from itertools import cycle
+from pathlib import Path
+from tempfile import TemporaryDirectory
+
+from msgspec import structs
+
+from benchmarks.exceedances import timed
+from harness.overloads import time_ms
+from harness.processes import oddspan as command
+from harness.web.fake import START, Cluster, indexed
+from harness.web.helpers import answered, bridge
+from oddspan.history import snapshot
+from oddspan.log.decision import ranges
+from oddspan.log.record import Identity, LogHead
+from oddspan.log.replica import State
+from oddspan.log.store import Store, Write
+from oddspan.sim.local import play
+
+
+def fill(log, days):
+    draw, decisions = random.Random(0), cycle(play(log.site, rounds=25).decisions[15:])
+    dead = draw.sample(range(log.site.sensors), 3)
+    for number, decision in zip(range(2880 * days), decisions, strict=False):
+        listed = {each.sensor for channel in decision.channels for each in channel.threshold}
+        missing = {
+            *dead,
+            *draw.sample(range(log.site.sensors), draw.randrange(1, 9) * (draw.random() < 0.1)),
+        } - listed
+        status = "incomplete" if draw.random() < 1e-4 else "partial"
+        lacking = {"unreached": ranges(missing), "covered": log.site.sensors - len(missing)}
+        log.save(structs.replace(decision, round=number, time_ms=time_ms(number), status=status, **lacking))
+
+
+def reports(source, site, out):
+    for _ in range(3):
+        with timed(f"the report from {source}"):
+            done = command("report", source, "--site", site.folder, "--out", out)
+            assert done.returncode == 0, done.stderr
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("folder", type=Path, help="on the disk to measure")
+    parser.add_argument("--days", type=int, default=365)
+    options = parser.parse_args()
+    with TemporaryDirectory(dir=options.folder) as scratch:
+        site, folder = bridge(Path(scratch), 1), Path(scratch, "station-a")
+        with closing(Cluster(site, scratch, 1)) as cluster:
+            identity = Identity("log", int(START.timestamp()), site.fingerprint, ("a", "b"))
+            cluster.tip = LogHead.origin(identity)
+            cluster.note_start()
+            fill(cluster, options.days)
+            folder.mkdir()
+            with timed("filing the rounds"), closing(indexed(cluster)) as index:
+                index.save(folder / snapshot.FILE)
+            with closing(Store(folder)) as store:
+                store.open()
+                store.write(Write(identity, State(saved=cluster.tip), [*cluster.entries, *cluster.notes]))
+            reports(folder, site, Path(scratch, "report.html"))
+            cluster.start(0)
+            answered(f"{cluster.urls[0]}/api/sensor", name=site.names[0])
+            reports(cluster.urls[0], site, Path(scratch, "report.html"))
+
+
+if __name__ == "__main__":
+    main()
