@@ -27,12 +27,12 @@ from oddspan.api.models import (
     Event,
     Intervals,
     MeshHealth,
-    Outline,
     Overview,
     Problem,
     RangedRound,
     Revision,
     Round,
+    RoundsOutline,
     RoundValues,
     SensorValue,
     SiteInfo,
@@ -170,7 +170,7 @@ class StationSource:
                 page := self._page(client, "outlines", list[msgspec.Raw], after=wanted.start - 1)
             ):
                 yield from map(bytes, page)
-                wanted = range(decode(bytes(page[-1]), Outline).last.round + 1, wanted.stop)
+                wanted = range(decode(bytes(page[-1]), RoundsOutline).last.round + 1, wanted.stop)
 
     def values(self, wanted: range) -> Iterator[bytes]:
         with self._reading() as client:

@@ -21,10 +21,10 @@ from oddspan.api.models import (
     Event,
     Histograms,
     Layout,
-    Outline,
     Overview,
     Revision,
     Round,
+    RoundsOutline,
     RoundValues,
     SensorValue,
     Status,
@@ -123,11 +123,11 @@ class Results:
         rounds = self._within(rounds)
         yield from self._fullest(rounds, self._late_by_round(rounds))
 
-    def outlined(self, rounds: Rounds) -> Iterator[Round | Outline]:
+    def outlined(self, rounds: Rounds) -> Iterator[Round | RoundsOutline]:
         """As `fullest`, but an outline without late verdicts stands for all but the last of its rounds."""
         late = self._late_by_round(rounds)
         for part in parts_of(rounds):
-            for outline in (decode(body, Outline) for body in self._source.outlines(part)):
+            for outline in (decode(body, RoundsOutline) for body in self._source.outlines(part)):
                 own = range(outline.first, outline.last.round + 1)
                 if own[0] in part and own[-1] in part and late.keys().isdisjoint(own):
                     yield from self._fullest(range(part.start, own.start), late)

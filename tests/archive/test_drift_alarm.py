@@ -10,6 +10,7 @@ from harness.web.fake import served
 from harness.web.helpers import answered, eventually, http
 from harness.web.receiver import changes, receiving
 from harness.web.reports import words
+from oddspan.alarms.drifts import DriftCheck
 from oddspan.api.models import Alarm
 from oddspan.history import snapshot
 from oddspan.paging.alerts import alert_of
@@ -77,6 +78,12 @@ def test_a_reset_starts_the_past_afresh_so_that_only_further_damage_rises(cluste
     live(cluster, MONTHS, range(120, 160))
     (second,) = listed(cluster)
     assert (second["sensors"]["names"], second["raised"]) == (["S2"], "2027-05-08T00:00:00Z")
+
+
+def test_a_check_that_has_missed_an_active_alarm_raises_no_second_one(cluster):
+    last = cluster.notes_of(DriftCheck)[-1]
+    cluster.save_note(msgspec.msgpack.encode(last))
+    assert last.drifts and len(listed(cluster)) == 1
 
 
 def test_the_webhook_gets_a_drift_alarm(tmp_path):

@@ -36,7 +36,8 @@ def url(tmp_path_factory):
         http.post(f"{cluster.urls[0]}/api/users", json={"name": "Wall", "role": "viewer"}).raise_for_status()
         save_medians(cluster, unruly_batches(0, 40, 30, 3))
         cluster.saving = False
-        cluster.save(outliers=[2, 3], unreached=[(5, 9)], times=12)
+        cluster.save(outliers=[2, 3], unreached=[(5, 9)], times=11)
+        cluster.save(outliers=[2, 3], unreached=[(5, 30)])
         for request in (
             snapshot_request(decide(cluster.site, 3), cluster.site, 11, None, True),
             Fetches().history_request(2, 0, cluster.site, 11),
@@ -76,7 +77,7 @@ def test_every_answer_fits_its_schema(url):
                 answer, content["application/json"]["schema"], description["components"]["schemas"]
             ), path
             checked += 1
-    assert checked == 37
+    assert checked == 38
 
 
 def test_the_manual_names_every_route_and_metric(url):

@@ -11,8 +11,9 @@ import oddspan
 from harness.overloads import limited_site
 from harness.web.fake import START, decide, served
 from harness.web.helpers import answered, eventually
-from oddspan.api.models import Outline
+from oddspan.api.models import RoundsOutline
 from oddspan.detect.limits import StepBreach
+from oddspan.history import histories
 from oddspan.log.decision import ranges
 from oddspan.report import facts
 from oddspan.report.page import report
@@ -54,12 +55,14 @@ def without_coverage_bars(page):
 
 
 @pytest.mark.parametrize("seed", range(4))
-def test_a_report_from_outlines_is_that_from_every_round(tmp_path, seed):
+def test_a_report_from_outlines_is_that_from_every_round(tmp_path, monkeypatch, seed):
+    monkeypatch.setattr(histories, "SEGMENT_ROWS", 500)
+    (tmp_path / "station-a").mkdir()
     with served(limited_site(tmp_path, SENSORS), tmp_path) as cluster:
         eventful_rounds(cluster, seed)
         eventually(lambda: answered(f"{cluster.urls[0]}/api/sensor", name="S0")["round"] == ROUNDS - 1)
         results = oddspan.Results(cluster.urls[0])
-        outlines = [each for each in results.outlined(results.select()) if isinstance(each, Outline)]
+        outlines = [each for each in results.outlined(results.select()) if isinstance(each, RoundsOutline)]
         assert sum(each.rounds for each in outlines) > ROUNDS / 2
         ends = [each.time for each in results.rounds(range(300, 1900, 1500))]
         for period in (None, None), sorted(ends):

@@ -16,7 +16,7 @@ from oddspan.alarms.events import GROUP, AlarmId, Rise, Shelf, StoredAction, Sto
 from oddspan.alarms.latch import LogPlace, OperatorState, Seen
 from oddspan.alarms.notes import Act
 from oddspan.alarms.rules import LATCHED, Step, Tracker
-from oddspan.alarms.stretches import common, union, without
+from oddspan.alarms.stretches import common, is_among, union, without
 from oddspan.api.models import ChangeKind
 from oddspan.log.decision import Decision, Ranges, ranges
 from oddspan.site.model import Site
@@ -157,9 +157,11 @@ class Panel(Struct, omit_defaults=True):
 
     def take_drifts(self, check: DriftCheck, site: Site, find: Find) -> list[StoredEvent]:
         """The sensors of one day share an alarm, which is dated by that day's end."""
-        events = []
-        for day in sorted({each.day for each in check.drifts}):
-            drifts, time_ms = [each for each in check.drifts if each.day == day], (day + 1) * DAY_MS
+        active = (self.alarms[name].origin for name in self.tracker.latches)
+        alarmed = union(*(rise.sensors for rise in active if rise.alarm.kind == "drift"))
+        events, news = [], [each for each in check.drifts if not is_among(each.sensor, alarmed)]
+        for day in sorted({each.day for each in news}):
+            drifts, time_ms = [each for each in news if each.day == day], (day + 1) * DAY_MS
             name = AlarmId("drift", GROUP, self._round).unused(find)
             sensors, severity = ranges(each.sensor for each in drifts), absence_severity(len(drifts))
             rise = Rise(name, sensors, None, severity, revision=drifts[0].revision, time_ms=time_ms)

@@ -8,7 +8,7 @@ from typing import Final, NamedTuple
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from oddspan.api.models import Intervals, Outline, Overview, Round, SiteInfo
+from oddspan.api.models import Intervals, Overview, Round, RoundsOutline, SiteInfo
 
 STANDSTILL: Final = 1.5
 """Two rounds that lie so many usual intervals apart have a standstill between them."""
@@ -30,7 +30,7 @@ def seconds(time: str) -> float:
     return datetime.fromisoformat(time).timestamp()
 
 
-def time_in(outline: Outline, round: int) -> float:
+def time_in(outline: RoundsOutline, round: int) -> float:
     first_s = seconds(outline.time)
     return first_s + (round - outline.first) * (seconds(outline.last.time) - first_s) / outline.rounds
 

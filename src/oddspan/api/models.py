@@ -177,7 +177,7 @@ class Round(PendingRound):
 
 
 @dataclass(frozen=True)
-class Outline:
+class RoundsOutline:
     """The exact and evenly spaced rounds from `first`, at `time`, up to the `last`, which is given whole.
 
     They have its revision, and its channels with too few readings. In none of them is a part blind.

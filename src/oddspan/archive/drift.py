@@ -31,7 +31,7 @@ SKIPPED_DAYS: Final = 14
 LEAST_DAYS: Final = 14
 MOST_DRIFTS: Final = 10_000
 """Of one check, which must fit in a note. Further sensors rise on the next day."""
-_SENSORS_AT_ONCE: Final = 512
+_SENSORS_AT_ONCE: Final = 256
 
 
 class DriftEnd(NamedTuple):
@@ -79,9 +79,13 @@ class DriftRule:
         self._lines: dict[tuple[int, bytes], Floats] = {}
         """By the week's first day, and the gauges."""
 
-    def check(self, days: range, site: Site, resets: Sequence[DriftEnd]) -> DriftCheck:
+    def check(self, days: range, site: Site, ends: Sequence[DriftEnd]) -> DriftCheck:
         """Of the `due_days`."""
-        last = self.store.read.check
+        return next(filter(None, self.checking(days, site, ends)))
+
+    def checking(self, days: range, site: Site, ends: Sequence[DriftEnd]) -> Iterator[DriftCheck | None]:
+        """It gives None after each part of the work, so that a station can answer queries meanwhile."""
+        last, notes = self.store.read.check, self.store.read.notes
         first_day = last.first_day if last else days.start
         days = range(days.start - 1, days.stop)  # One that lacks its last block is over only with the next.
         # Late medians may have changed a line, and older lines are seldom needed again.
@@ -89,12 +93,14 @@ class DriftRule:
         self._lines = {key: line for key, line in self._lines.items() if key[0] in recent}
         sensors = np.flatnonzero(site.measures(np.arange(site.sensors)))
         sensors = sensors[np.array([bool(each.drift) for each in site.channels])[site.channels_of(sensors)]]
-        first_days, alarmed = _first_days(site, resets)
+        first_days, alarmed = _first_days(site, ends)
         gauges = _Pasts(sensors, first_days[sensors], _first_revisions(site)[sensors])
-        groups = (slice(at, at + _SENSORS_AT_ONCE) for at in range(0, len(sensors), _SENSORS_AT_ONCE))
-        found = (each for at in groups for each in self._drifts(gauges.where(at), days, first_day, site))
+        found = list[StoredDrift]()
+        for at in range(0, len(sensors), _SENSORS_AT_ONCE):
+            found += self._drifts(gauges.where(slice(at, at + _SENSORS_AT_ONCE)), days, first_day, site)
+            yield None
         drifts = sorted((each for each in found if not alarmed[each.sensor]), key=lambda each: -each.excess)
-        return DriftCheck(self.store.read.notes, days.stop, first_day, drifts[:MOST_DRIFTS])
+        yield DriftCheck(notes, days.stop, first_day, drifts[:MOST_DRIFTS])
 
     def _drifts(self, gauges: _Pasts, days: range, first_day: int, site: Site) -> Iterator[StoredDrift]:
         """For each sensor, the first of these days that completes a run. Only gaps call for a longer look."""
@@ -183,10 +189,10 @@ def _runs(sides: Floats) -> tuple[Sensors, Sensors]:
     return runs, judged.cumsum(0)
 
 
-def _first_days(site: Site, resets: Sequence[DriftEnd]) -> tuple[Sensors, NDArray[np.bool_]]:
+def _first_days(site: Site, ends: Sequence[DriftEnd]) -> tuple[Sensors, NDArray[np.bool_]]:
     """By sensor: the day after its last reset, and whether it is in an active alarm."""
     days, alarmed = np.full(site.sensors, -(2**31)), np.zeros(site.sensors, bool)
-    for sensors, time_ms in resets:
+    for sensors, time_ms in ends:
         for own in (slice(*span) for span in sensors):
             if time_ms is None:
                 alarmed[own] = True

@@ -4,8 +4,9 @@ import asyncio
 import logging
 import sqlite3
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from functools import partial
+from itertools import islice
 from pathlib import Path
 from typing import TYPE_CHECKING, Final, TypeVar
 
@@ -47,6 +48,8 @@ class StationArchive:
         self._rule: DriftRule | None = None
         self._notes = 0
         """How many it has read, or has found to hold no medians."""
+        self._is_unfit = False
+        """The file is damaged, or of another log."""
         self._write_s = 0.0
         """It writes nothing before this time."""
         self._unwritten = Trouble(f"{self._path} can be written again")
@@ -59,14 +62,35 @@ class StationArchive:
                 raise Unavailable(f"the archive has read {self._notes:,} of {notes:,} notes so far")
         return found[0]
 
+    async def in_steps(self, begin: Callable[["ArchiveStore"], Iterator[T]]) -> AsyncIterator[T]:
+        """Long work, between whose steps others get their turn."""
+
+        def first(store: "ArchiveStore") -> tuple["ArchiveStore", Iterator[T], list[T]]:
+            return store, (steps := begin(store)), [*islice(steps, 1)]
+
+        asked, steps, made = await self.ask(first)
+
+        def further(store: "ArchiveStore") -> list[T]:
+            if store is not asked:
+                raise Unavailable("the archive is being filed again")
+            return [*islice(steps, 1)]
+
+        while made:
+            yield made[0]
+            made = await self.ask(further)
+
     async def run(self, may_begin: Callable[[], bool], ask_alarms: AskAlarms, times: Times) -> None:
         """After a restore this is long work, which waits for `may_begin` so that the alarms come first."""
         watch, trouble = self._watch, Trouble("the archive follows the log again")
+        done = None
         try:
             while True:
                 try:
-                    if watch.serving and may_begin() and not await self._on_thread(self._is_empty):
-                        await self._check_drift(ask_alarms, times)
+                    now = watch.rounds, watch.status.notes, watch.status.saving
+                    if now != done and watch.serving and may_begin():
+                        if not await self._on_thread(self._is_empty):
+                            await self._check_drift(ask_alarms, times)
+                        done = now
                     trouble.end()
                 except (StoreError, Unavailable, TimeoutError):
                     pass  # The log's own troubles are reported, and repaired, by its replica node.
@@ -94,18 +118,19 @@ class StationArchive:
             return
         alarms = await ask_alarms(AlarmIndex.drift_alarms)
 
-        def check(store: "ArchiveStore") -> DriftCheck | None:
+        def begin(store: "ArchiveStore") -> Iterator[DriftCheck | None]:
             if not ((now := due(store)) and now[0] == found[0]):
-                return None
+                raise Unavailable("another station has made the check")
             if not (self._rule and self._rule.store is store):
                 self._rule = DriftRule(store)
-            ends = ((each.last_rise.sensors, each.cleared) for each in alarms)
-            resets = [DriftEnd(own, None if end is None else times.ms_of_round(end)) for own, end in ends]
-            return self._rule.check(now[2], now[1], resets)
+            rounds = ((each.last_rise.sensors, each.cleared) for each in alarms)
+            ends = [DriftEnd(own, None if end is None else times.ms_of_round(end)) for own, end in rounds]
+            return self._rule.checking(now[2], now[1], ends)
 
-        if made := await self.ask(check):
-            async with asyncio.timeout(SAVE_TIMEOUT_S):
-                await backend.submit_as(found[0], msgpack.encode(made))
+        async for check in self.in_steps(begin):
+            if check:
+                async with asyncio.timeout(SAVE_TIMEOUT_S):
+                    await backend.submit_as(found[0], msgpack.encode(check))
 
     async def _on_thread(self, work: Callable[[], T]) -> T:
         return await asyncio.get_running_loop().run_in_executor(self._thread, work)
@@ -132,15 +157,18 @@ class StationArchive:
         except sqlite3.DatabaseError as error:
             log.error("cannot read %s: %s; filing the archive again", self._path, error)
             self._close()
-            self._path.unlink(missing_ok=True)
+            self._is_unfit = True
             return []
 
     def _opened(self, notes: int) -> "ArchiveStore":
         from oddspan.archive.store import ArchiveStore
 
         try:
-            archive = ArchiveStore(self._path)
-        except sqlite3.OperationalError as error:
+            self._path.parent.mkdir(exist_ok=True)
+            if self._is_unfit:
+                self._path.unlink(missing_ok=True)
+            archive, self._is_unfit = ArchiveStore(self._path), False
+        except (OSError, sqlite3.OperationalError) as error:
             log.warning("the archive is kept in a temporary file: %s", failed_write(self._path, error))
             return ArchiveStore()
         if not archive.follows(self._backend, notes):

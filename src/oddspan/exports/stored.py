@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from contextlib import closing, contextmanager, suppress
 from datetime import datetime
 from functools import cached_property
+from itertools import takewhile
 from pathlib import Path
 from typing import TYPE_CHECKING, Final
 
@@ -26,7 +27,7 @@ from oddspan.errors import UserError
 from oddspan.exceedances import register
 from oddspan.exceedances.from_log import LogExceedances
 from oddspan.exports.sources import RUN_FILES
-from oddspan.history import snapshot
+from oddspan.history import segments, snapshot
 from oddspan.history.index import AlarmIndex
 from oddspan.history.review import Review
 from oddspan.history.views import AlarmViews
@@ -129,9 +130,9 @@ class StoreSource:
 
     def outlines(self, wanted: range) -> Iterator[bytes]:
         with self._index() as index:
-            found = index.histories.outlines.after(wanted.start - 1, sys.maxsize)
+            found = index.histories.outlines.after(wanted.start - 1, self._copy.with_name(segments.FOLDER))
         with self._reading():
-            for each in (each for each in found if each.first in wanted):
+            for each in takewhile(lambda each: each.first in wanted, found):
                 yield self._views.outline(each, *self._reader.rounds(each.last, 1))
 
     def values(self, wanted: range) -> Iterator[bytes]:

@@ -151,6 +151,7 @@ class Histories:
             rows = np.fromiter(chain.from_iterable(self._db.execute(_ROWS)), np.int64).reshape(-1, 4)
             (number,) = self._db.execute("SELECT count(*) FROM segments").fetchone()
             segment = Segment.write(folder, number, rows)
+            self.outlines.put_away(folder)
         except OSError as error:
             return self._unwritten.report(failed_write(folder, error), "histories stay in memory meanwhile")
         self._unwritten.end()
@@ -168,7 +169,7 @@ class Histories:
             return rows
         except SegmentLost as error:
             log.error("cannot read %s/%s: %s; filing the histories again", self.folder, segment.number, error)
-            self._clear("runs", "valued", "times", "segments")
+            self._clear("runs", "valued", "times", "segments", "outlines", "outline_files")
             self._runs.rounds, self._runs.open, self._valued, self._due_rows = 0, {}, set(), SEGMENT_ROWS
             raise Unavailable("sensors' histories are being filed again") from error
 

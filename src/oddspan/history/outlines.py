@@ -8,7 +8,11 @@ a report can tell all that it needs from their counts, and from the last round, 
 import sqlite3
 import zlib
 from collections import Counter
+from collections.abc import Iterator
+from contextlib import suppress
 from functools import lru_cache
+from itertools import chain
+from pathlib import Path
 from typing import Final
 
 import numpy as np
@@ -54,6 +58,7 @@ class Outlines:
     def __init__(self, db: sqlite3.Connection) -> None:
         self._db = db
         db.execute("CREATE TABLE IF NOT EXISTS outlines (first INTEGER PRIMARY KEY, body BLOB)")
+        db.execute("CREATE TABLE IF NOT EXISTS outline_files (last INTEGER PRIMARY KEY, checksum INTEGER)")
         self._open: StoredOutline | None = None
         self._last: tuple[Decision, list[int]] | None = None
         self._step_ms = 0
@@ -69,11 +74,29 @@ class Outlines:
             self._open = StoredOutline(decision.round, decision.round, decision.revision)
         self._last = None if missing is None else (decision, missing)
 
-    def after(self, round: int, limit: int) -> list[StoredOutline]:
-        rows = self._db.execute(
-            "SELECT body FROM outlines WHERE first > ? ORDER BY first LIMIT ?", (round, limit)
+    def after(self, round: int, folder: Path | None) -> Iterator[StoredOutline]:
+        """A file that is lost or damaged only makes a report slower."""
+        files = self._db.execute(
+            "SELECT * FROM outline_files WHERE last > ? ORDER BY last", (round,)
+        ).fetchall()
+        bodies = chain.from_iterable(
+            _filed(folder / f"outlines-{last}", crc) for last, crc in files if folder
         )
-        return [msgpack.decode(zlib.decompress(body), type=StoredOutline) for (body,) in rows]
+        found = (
+            msgpack.decode(zlib.decompress(each), type=StoredOutline)
+            for each in chain(bodies, self._bodies())
+        )
+        return (each for each in found if each.first > round)
+
+    def put_away(self, folder: Path) -> None:
+        """Into a file beside the segments. Raises OSError."""
+        if (last := self._db.execute("SELECT max(first) FROM outlines").fetchone()[0]) is not None:
+            (folder / f"outlines-{last}").write_bytes(content := msgpack.encode(self._bodies()))
+            self._db.execute("REPLACE INTO outline_files VALUES (?, ?)", (last, zlib.crc32(content)))
+            self._db.execute("DELETE FROM outlines")
+
+    def _bodies(self) -> list[bytes]:
+        return [body for (body,) in self._db.execute("SELECT body FROM outlines ORDER BY first")]
 
     def _goes_on(self, outline: StoredOutline, decision: Decision, missing: list[int]) -> bool:
         assert self._last
@@ -88,6 +111,13 @@ class Outlines:
             and _form(decision) == _form(before)
             and not (missing and {*missing} & {*listed, *beyond})
         )
+
+
+def _filed(path: Path, checksum: int) -> list[bytes]:
+    with suppress(OSError):
+        if zlib.crc32(content := path.read_bytes()) == checksum:
+            return msgpack.decode(content, type=list[bytes])
+    return []
 
 
 def _form(decision: Decision) -> object:

@@ -257,7 +257,7 @@ class AlarmViews(Views):
         )
 
     def outline(self, outline: StoredOutline, last: RoundRecord) -> bytes:
-        """The JSON of a `models.Outline`."""
+        """The JSON of a `models.RoundsOutline`."""
         then = self.under(outline.revision)
         names, channels = then._site.names, then._site.channels_of([*outline.listed]).tolist()
         listed = {

@@ -6,7 +6,7 @@ from heapq import merge
 from typing import NamedTuple
 
 from oddspan.api.intervals import seconds, time_in
-from oddspan.api.models import ChannelInfo, LimitName, Outline, Revision, Round
+from oddspan.api.models import ChannelInfo, LimitName, Revision, Round, RoundsOutline
 from oddspan.api.times import iso
 from oddspan.exceedances.rule import WIDE
 
@@ -53,7 +53,7 @@ def beyond_limits(verdict: Round) -> dict[str, str]:
     return {sensor: name for name, channel in channels for each in channel.beyond for sensor in each.sensors}
 
 
-def _order(verdict: Round | Outline) -> tuple[float, int]:
+def _order(verdict: Round | RoundsOutline) -> tuple[float, int]:
     """Of those on one moment, the fullest has the last word."""
     return seconds(verdict.time), verdict.covered if isinstance(verdict, Round) else 0
 
@@ -74,12 +74,14 @@ class Listings:
     def was_read(self, sensor: str) -> bool:
         return self._unread is not None and sensor not in self._unread
 
-    def passing(self, rounds: Iterable[Round | Outline], late: Iterable[Round]) -> Iterator[Round | Outline]:
+    def passing(
+        self, rounds: Iterable[Round | RoundsOutline], late: Iterable[Round]
+    ) -> Iterator[Round | RoundsOutline]:
         """Takes both in the order of their times, and passes the rounds on."""
         tagged = ((each, True) for each in rounds), ((each, False) for each in sorted(late, key=_order))
         number = 0
         for verdict, is_round in merge(*tagged, key=lambda each: _order(each[0])):
-            if isinstance(verdict, Outline):
+            if isinstance(verdict, RoundsOutline):
                 self._take_outline(verdict)
             else:
                 number = verdict.round if is_round else number
@@ -96,7 +98,7 @@ class Listings:
             for each in channel.threshold
         }
 
-    def _take_outline(self, outline: Outline) -> None:
+    def _take_outline(self, outline: RoundsOutline) -> None:
         """Each sensor that it lists has been read again by its last round."""
         self._read_all_but({name for name, n in outline.missed.items() if n == outline.rounds}, outline.last)
         for name, (channel, round, value, distance) in outline.listed.items():

@@ -12,7 +12,7 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from oddspan.api.criteria import criteria_in
-from oddspan.api.models import Layout, Outline, Place, Revision, Round
+from oddspan.api.models import Layout, Place, Revision, Round, RoundsOutline
 from oddspan.history.outlines import ALONG, FEW, most_missing
 from oddspan.settings.relays import RELAY
 from oddspan.site.alarming import Criteria
@@ -167,7 +167,7 @@ class Losses:
         }
         return loss
 
-    def take_outline(self, outline: Outline) -> float:
+    def take_outline(self, outline: RoundsOutline) -> float:
         """Returns the share of its readings that were covered. It has no slow sensor, and no blind part."""
         last = outline.last
         self._enter(last.revision)

@@ -16,7 +16,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from oddspan.api.intervals import STANDSTILL, RoundTime, seconds, time_in
-from oddspan.api.models import Outline, Round, Status
+from oddspan.api.models import Round, RoundsOutline, Status
 from oddspan.report.losses import Losses
 from oddspan.report.plot import Axis
 from oddspan.site.alarming import Criteria
@@ -77,7 +77,7 @@ class _Tally(NamedTuple):
     covered_share: float
     revision: int
     too_few: tuple[str, ...]
-    outline: Outline | None = None
+    outline: RoundsOutline | None = None
 
     @property
     def exact(self) -> bool:
@@ -102,7 +102,7 @@ class Availability:
     @classmethod
     def of(
         cls,
-        rounds: Iterable[Round | Outline],
+        rounds: Iterable[Round | RoundsOutline],
         losses: Losses,
         intervals: Callable[[ArrayLike], RoundIntervals],
         period: Margins,
@@ -206,8 +206,8 @@ def _each_round(tallies: list[_Tally]) -> tuple[NDArray[np.int64], NDArray[np.in
     return owners, (firsts[owners] + places).astype(np.int64), firsts_s[owners] + places * steps_s[owners]
 
 
-def _tally(round: Round | Outline, following: Round | Outline | None, losses: Losses) -> _Tally:
-    if isinstance(round, Outline):
+def _tally(round: Round | RoundsOutline, following: Round | RoundsOutline | None, losses: Losses) -> _Tally:
+    if isinstance(round, RoundsOutline):
         last, thinnest = round.last, (round.thinnest, time_in(round, round.thinnest), "partial", None)
         too_few = tuple(name for name, verdict in last.channels.items() if verdict.too_few)
         share = losses.take_outline(round)

@@ -8,7 +8,6 @@ from fastapi import APIRouter, Query, Response
 from fastapi.responses import StreamingResponse
 
 from oddspan.api.archive import ArchiveQuery, Form
-from oddspan.api.backend import Unavailable
 from oddspan.api.periods import NEVER_MS
 from oddspan.api.times import unix_ms
 from oddspan.web.actions import UNKNOWN, sensor_number
@@ -53,23 +52,17 @@ async def archive(
     await station.know(*query.sensors)
     await asyncio.to_thread(lambda: [sensor_number(station, name) for name in query.sensors])
 
-    def begin(own: "ArchiveStore") -> tuple["ArchiveStore", Iterator[bytes], bytes]:
+    def begin(store: "ArchiveStore") -> Iterator[bytes]:
         from oddspan.archive.named import LogMedians
         from oddspan.archive.query import answer
 
-        pieces = _pieces(answer(LogMedians(own, station.backend.history()), query), format)
-        return own, pieces, next(pieces)
+        return _pieces(answer(LogMedians(store, station.backend.history()), query), format)
 
-    asked, pieces, first = await station.archive.ask(begin)
-
-    def go_on(own: "ArchiveStore") -> bytes | None:
-        if own is not asked:
-            raise Unavailable("the archive is being filed again")
-        return next(pieces, None)
+    first = await anext(pieces := station.archive.in_steps(begin))
 
     async def body() -> AsyncIterator[bytes]:
         yield first
-        while (piece := await station.archive.ask(go_on)) is not None:
+        async for piece in pieces:
             yield piece
 
     return StreamingResponse(body(), media_type=_MEDIA_TYPES[format])

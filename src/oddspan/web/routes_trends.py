@@ -1,15 +1,17 @@
 """Saved values, by round and by sensor, and the sensors that are watched."""
 
 import asyncio
+from itertools import islice
 from typing import Annotated, Final
 
 from fastapi import APIRouter, HTTPException, Query, Response
 
 from oddspan.alarms.notes import Pin
-from oddspan.api.models import Outline, PinChange, RoundValues, SensorValue, Trend, Watched
+from oddspan.api.models import PinChange, RoundsOutline, RoundValues, SensorValue, Trend, Watched
 from oddspan.api.periods import NEVER_MS
 from oddspan.api.times import unix_ms
 from oddspan.api.trends import POINTS, saved_entries
+from oddspan.history.index import AlarmIndex
 from oddspan.history.outlines import StoredOutline
 from oddspan.log.decision import ranges
 from oddspan.web.actions import UNKNOWN, Key, Signed, nonce_for, save_once, sensor_number
@@ -43,15 +45,17 @@ async def values(station: Station, after: After = -1, limit: Limit = 100) -> Res
     return JsonPage(await station.sensor_values.of_rounds(rounds))
 
 
-@router.get("/outlines", response_model=list[Outline])
+@router.get("/outlines", response_model=list[RoundsOutline])
 async def outlines(station: Station, after: After = -1, limit: Limit = 100) -> Response:
     """Stretches of alike rounds that begin after that round, for long reports. Other rounds lie between."""
-    found = await station.ask(lambda index: index.histories.outlines.after(after, min(limit, MAX_PAGE)))
+
+    def page(index: AlarmIndex) -> list[StoredOutline]:
+        return [*islice(index.histories.outlines.after(after, index.histories.folder), min(limit, MAX_PAGE))]
 
     def shown(each: StoredOutline) -> bytes:
         return station.views.outline(each, *saved_entries(station.backend, range(each.last, each.last + 1)))
 
-    return JsonPage([await in_turn(shown, each) for each in found])
+    return JsonPage([await in_turn(shown, each) for each in await station.ask(page)])
 
 
 @router.get("/late/rounds", response_model=list[int])
