@@ -8,24 +8,27 @@ import asyncio
 import statistics
 import threading
 import time
+from collections import Counter
 from contextlib import suppress
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
-from harness.deployment import Deployment
+from harness.deployment import HOST, Deployment
 from harness.processes import Processes, oddspan, until
 from harness.sites import random_site
+from oddspan.log.reader import StoreReader
 from oddspan.net.config import load_cluster
 
 
 def slow_link(address, target, delay_s, bytes_per_s):
     """A proxy that runs until the process ends. All its connections share the rate, each way."""
-    free_s = {True: 0.0, False: 0.0}
+    free_s, carried = {True: 0.0, False: 0.0}, Counter()
 
     async def carry(is_out, reader, writer):
         loop = asyncio.get_running_loop()
         with suppress(OSError):
             while data := await reader.read(4096):
+                carried[is_out] += len(data)
                 free_s[is_out] = max(free_s[is_out], loop.time()) + len(data) / bytes_per_s
                 loop.call_at(free_s[is_out] + delay_s / 2, writer.write, data)
                 await asyncio.sleep(free_s[is_out] - loop.time())
@@ -42,6 +45,7 @@ def slow_link(address, target, delay_s, bytes_per_s):
         await (await asyncio.start_server(join, *address)).serve_forever()
 
     threading.Thread(target=lambda: asyncio.run(serve()), daemon=True).start()
+    return carried
 
 
 def timed(condition, within_s=600):
@@ -97,11 +101,12 @@ def far_copy(cluster, options):
         show(what, [timed(lambda: pins(cluster, "a")) for _ in range(100)])
 
     actions("an action, without a copy")
-    cluster.edit("abd", copies="xy")  # y only lends x a port.
+    until(lambda: saved(cluster, "a") >= 150, 600)
+    cluster.edit(cluster.stations, copies="xy")  # y only lends x a port.
     addresses = load_cluster(cluster.file).addresses
-    cluster.edit("abd", copies="x")
+    cluster.edit(cluster.stations, copies="x")
     cluster.do("keys")
-    slow_link(addresses["x"], addresses["y"], options.delay_ms / 1000, options.kbit * 125)
+    carried = slow_link(addresses["x"], addresses["y"], options.delay_ms / 1000, options.kbit * 125)
     listen = addresses["y"]
     cluster.processes.start("station", "--name", "x", "--cluster", cluster.file, "--listen", listen)
     rounds = saved(cluster, "a")
@@ -109,6 +114,12 @@ def far_copy(cluster, options):
         f"an empty copy catches up with {rounds:,} rounds",
         [timed(lambda: cluster.status("x").get("serving"))],
     )
+    log_bytes = sum(
+        len(each.body)
+        for chain in ("round", "note")
+        for each in StoreReader(cluster.folder("x")).records(chain, 0, 10**6)
+    )
+    print(f"The link carried {carried[True]:,} bytes for a log of {log_bytes:,}.")
     actions("an action, with the copy")
     lags_s = []
     for _ in range(40):
@@ -116,12 +127,17 @@ def far_copy(cluster, options):
         until(lambda last=last: saved(cluster, "a") > last)
         lags_s.append(timed(lambda last=last: saved(cluster, "x") > last))
     show("a round, from the leader to the copy", lags_s)
+    cluster.stop(HOST)
+    time.sleep(5)
+    carried.clear()
+    time.sleep(10)
+    print(f"With no rounds it carries {carried.total() * 8 / 10_000:.0f} kbit/s, both ways together.")
 
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("folder", type=Path)
-    parser.add_argument("--trials", type=int, default=5)
+    parser.add_argument("--trials", type=int, default=5, help="with 0, only the copy is timed")
     parser.add_argument("--delay-ms", type=float, default=80, help="for a round trip")
     parser.add_argument("--kbit", type=float, default=256)
     options = parser.parse_args()
@@ -130,5 +146,6 @@ if __name__ == "__main__":
         cluster = Deployment(Path(scratch), processes, site, speed=30, leave_out_s=None)
         processes.rounds(cluster.url(), at_least=5)
         print("| | median s | worst s | trials |\n|---|---|---|---|")
-        second_faults(cluster, options.trials)
+        if options.trials:
+            second_faults(cluster, options.trials)
         far_copy(cluster, options)

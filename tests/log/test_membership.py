@@ -5,12 +5,19 @@ from dataclasses import replace
 import pytest
 from msgspec import structs
 
+from harness.log import replacements
+from harness.log.replacements import lose
 from harness.log.stations import Stations, Weather, settles, statuses
 from harness.log.workload import Rounds, exact
 from oddspan.errors import UserError
 from oddspan.log.membership import MEMBERSHIP
+from oddspan.log.messages import Fetch
 from oddspan.log.node import ReplicaNode
 from oddspan.log.seating import LEAVE_OUT_S
+from oddspan.log.tools import backup, promote
+from oddspan.log.transfer import LEAST_CHUNK_BYTES, MOST_RETRY_S
+
+cluster = replacements.cluster
 
 
 def saving(names="abc", round_s=1.0, **options):
@@ -215,6 +222,7 @@ def test_a_station_of_an_earlier_release_is_left_out_only_by_an_order_and_must_t
     stations.start("c")
     stations.run(10, rounds)
     assert (stations.members.left_out, stations.status("c").serving) == ("c", False)
+    assert "must be upgraded" in stations.status("a").left_out_for
     earlier = ""
     reboot(stations, rounds, "c")
     assert settles(stations, rounds)
@@ -359,3 +367,44 @@ def test_an_order_ends_when_the_station_that_was_gone_is_heard_again():
     assert settles(stations, rounds)
     stations.kill("a")
     assert saves_again(stations, rounds)
+
+
+def test_a_copy_asks_for_little_at_first_and_ever_more_seldom_while_no_chunk_comes():
+    stations, rounds = saving()
+    stations.edit_files("abc", copies="x")
+    stations.start("x")
+    node, asked = stations.machines["x"].replica_node, []
+    for name in "abc":
+        receive = stations.machines[name].replica_node.receive
+
+        def keep_fetches(peer, message, receive=receive):
+            asked.append(message) if peer == "x" and isinstance(message, Fetch) else receive(peer, message)
+
+        stations.machines[name].replica_node.receive = keep_fetches
+    stations.run(20, rounds)
+    assert 2 < len(asked) < 6 and {each.most_bytes for each in asked} == {LEAST_CHUNK_BYTES}
+    for name in "abc":
+        del stations.machines[name].replica_node.receive
+    assert stations.run_until(lambda: node.status.serving, MOST_RETRY_S, rounds) is not None
+
+
+def test_a_copy_that_holds_rounds_whose_loss_was_accepted_changes_nothing(cluster, tmp_path):
+    stations, rounds = cluster("ab")
+    backup(tmp_path / "a", tmp_path / "backup")
+    kept = len(stations.rounds), len(stations.notes)
+    stations.edit_files("ab", copies="x")
+    stations.start("x")
+    stations.run(10, rounds)
+    stations.kill("x")
+    lose(stations, tmp_path, "a", "b")
+    stations.run(1)
+    del stations.rounds[kept[0] :], stations.notes[kept[1] :]
+    (tmp_path / "backup").rename(tmp_path / "a")
+    promote(tmp_path / "a", "a", "ab", lambda rounds, former: None)
+    stations.start("a"), stations.start("b")
+    stations.run(5)
+    stations.start("x")
+    stations.run(5)
+    assert stations.duty(stations.leader()).next_round == len(stations.rounds) < rounds.due - 50
+    status = stations.status("x")
+    assert not (status.serving or status.stale) and "loss was accepted" in status.reason

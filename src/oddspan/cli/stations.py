@@ -8,6 +8,7 @@ from oddspan.cli.client import Token
 from oddspan.cli.cluster import ClusterFile, DataOverride
 from oddspan.cli.operate import Station
 from oddspan.cli.text import printable
+from oddspan.errors import UserError
 
 Yes = Annotated[bool, typer.Option("--yes", help="Go on without asking.")]
 
@@ -27,6 +28,8 @@ def go_on_without(
         return print(
             printable(f"{' and '.join(status.pair)} are saving rounds already. Nothing was changed.")
         )
+    if name not in status.stations:
+        raise UserError(f"{status.name} knows of no station {name!r}, only of {list(status.stations)}")
     others = " and ".join(each for each in status.stations if each != name)
     print(printable(f"{status.name} says: {status.reason}"))
     print(printable(f"You vouch that the folders of {others} are as those stations left them."))
@@ -46,7 +49,6 @@ def promote(
     yes: Yes = False,
 ) -> None:
     """Make a stopped copy, or a backup, the log of the stations that the cluster file now lists."""
-    from oddspan.errors import UserError
     from oddspan.log import tools
     from oddspan.net.config import load_cluster
     from oddspan.runtime.files import exclusive

@@ -65,10 +65,10 @@ class Disks(Struct, frozen=True, array_like=True):
     def parted_from(self, theirs: "Disks") -> bool:
         return any(mine != other for mine, other in zip(self.lineage, theirs.lineage, strict=False))
 
-    def gave_up(self, theirs: "Disks", state: State) -> bool:
-        """Whether that is a backup which goes on beyond a loss that it knows nothing of."""
+    def gave_up(self, theirs: "Disks", state: State, is_copy: bool = False) -> bool:
+        """Whether that is a backup or a copy which goes on beyond a loss that it knows nothing of."""
         kept = (each.kept for each in self.lineage[len(theirs.lineage) :] if each.kept is not None)
-        return state.lost and any(size < state.saved.size for size in kept)
+        return (state.lost or is_copy) and any(size < state.saved.size for size in kept)
 
     def outdates(self, name: str, theirs: "Disks", lost: bool = False) -> bool:
         """Whether that disk cannot be this station's present one. It may say that it has `lost` data."""

@@ -26,13 +26,13 @@ Reach = Annotated[int, Meta(ge=-1, le=2**62)]
 _Bodied = TypeVar("_Bodied", bound=LogRecord | Draft | Unchained)
 
 
-def bounded(items: Iterable[_Bodied]) -> Iterator[_Bodied]:
+def bounded(items: Iterable[_Bodied], most_bytes: int = MESSAGE_BYTES) -> Iterator[_Bodied]:
     """As many as fit in a message, and always one."""
     size_bytes = 0
     for item in items:
         yield item
         size_bytes += len(item.body)
-        if size_bytes >= MESSAGE_BYTES:
+        if size_bytes >= min(most_bytes, MESSAGE_BYTES):
             return
 
 
@@ -112,6 +112,10 @@ class Heartbeat(Struct, frozen=True, array_like=True, tag="beat"):
     """The stations in its cluster file. A release that knows of no membership gives none."""
     waiver: Waiver | None = None
 
+    def omits(self, name: str) -> bool:
+        """Whether the sender's cluster file has no such station, as it is a copy."""
+        return bool(self.listed) and name not in self.listed
+
     @property
     def leads(self) -> bool:
         """Or campaigns."""
@@ -132,6 +136,7 @@ class Fetch(Struct, frozen=True, array_like=True, tag="fetch"):
     """Asks for what was saved after a tip."""
 
     after: LogHead
+    most_bytes: Count = MESSAGE_BYTES
 
 
 class Chunk(Struct, frozen=True, array_like=True, tag="chunk"):

@@ -53,6 +53,8 @@ from oddspan.runtime.trouble import Trouble, failed_write
 TICK_S: Final = 0.05
 """Call `step` at least this often, and soon after any input."""
 RETRY_S: Final = 0.5
+COPY_BEAT_S: Final = 0.5
+"""Its link may be slow, or be paid for by the byte."""
 MAX_QUEUED: Final = 1024
 MAX_LAG_S: Final = 10.0
 SLOW_S: Final = 1.0
@@ -145,7 +147,7 @@ class ReplicaNode:
 
     def set_stations(self, stations: Sequence[str], copies: Sequence[str] = ()) -> None:
         """Those of its cluster file. It talks to no others."""
-        self._listed, self._is_copy = tuple(stations), self.status.name in copies
+        self._listed, self._copies = tuple(stations), tuple(copies)
         self._peers = [name for name in (*stations, *copies) if name != self.status.name]
 
     def go_on_without(self, gone: str) -> Future[Waiver]:
@@ -324,6 +326,7 @@ class ReplicaNode:
     def _work(self, now_s: float, early: Callable[[str, Message], None] | None) -> _Sends:
         replica, election, trust, repair = self._replica, self._election, self._trust, self._repair
         sends: _Sends = []
+        repair.transfer.is_copy = is_copy = replica.name in self._copies
         for _ in range(len(self._messages)):
             peer, message = self._messages.popleft()
             if (reply := self._take(peer, message, now_s)) is not None:
@@ -362,7 +365,7 @@ class ReplicaNode:
         fault = repair.transfer.fault
         own = structs.replace(self._own_status(), damage=fault and f"its log has a fault: {fault}")
         unlisted = {peer: _UNLISTED for peer in replica.witnesses.difference(self._peers)}
-        self.status = standing(own, replica, election, trust.strangers | unlisted, self._is_copy)
+        self.status = standing(own, replica, election, trust.strangers | unlisted, is_copy)
         self._notes.follow(readable=True)
         self._polls.settle(replica, election.voters)
         self._stall.end()
@@ -442,7 +445,9 @@ class ReplicaNode:
         elif identity is None:
             pass
         elif isinstance(message, Fetch):
-            return Chunk(identity.log, message.after, repair.transfer.chunk(message.after))
+            return Chunk(
+                identity.log, message.after, repair.transfer.chunk(message.after, message.most_bytes)
+            )
         elif isinstance(message, RepairRequest):
             return repair.transfer.patch(identity.log, message)
         elif message.log != identity.log:
@@ -560,7 +565,7 @@ class ReplicaNode:
             pair=tuple(seats.index(name) for name in election.pair if name in seats),
             reach=election.reach,
             lag_s=self._lag_s,
-            notes=self._notes.first,
+            notes=() if peer in self._copies else self._notes.first,
             bars=self._notes.bars,
             fit=election.fit,
             sound=self._repair.transfer.fault is None,
@@ -611,11 +616,14 @@ class ReplicaNode:
         return structs.replace(beat, hears=True, poll_echo=(theirs.report.start, theirs.poll))
 
     def _beats(self, make: Callable[[str], Heartbeat], now_s: float) -> _Sends:
-        """News goes at once, and is repeated in case it was lost."""
+        """News goes at once, and is repeated in case it was lost. A copy gets no burst of it."""
         sends: _Sends = []
         for peer in self._peers:
-            beat, last = make(peer), self._sent.get(peer)
-            if last is None or beat != last[0] or now_s - last[1] >= BEAT_S:
+            last, sent_s = self._sent.get(peer, (None, float("-inf")))
+            if peer in self._copies and now_s - sent_s < BEAT_S:
+                continue
+            beat_s = BEAT_S if {peer, self.status.name}.isdisjoint(self._copies) else COPY_BEAT_S
+            if (beat := make(peer)) != last or now_s - sent_s >= beat_s:
                 self._sent[peer] = beat, now_s
                 sends.append((peer, beat))
         return sends

@@ -57,6 +57,8 @@ class ReplicaStatus(Struct, frozen=True):
     names: Names = ()
     """Those that a new verdict must follow: the ends of the log, and of the queues that it knows of."""
     members: Membership | None = None
+    left_out_for: str | None = None
+    """What is wrong with the station that is left out, if that is another."""
     stale: bool = False
     """It is not `serving`, but what it has saved may be shown as stale."""
 
@@ -76,6 +78,7 @@ def standing(
     pair = election.pair or max(map(election.pair_in, election.linked.values()), default=())
     if election.leader is not None and not election.pair:
         pair = ()
+    left_out = replica.members.left_out
     takes_part = is_copy or replica.name in replica.members.voters
     awaiting, reason = _hindrance(replica, election, strangers, bool(pair))
     if own.identity is None:
@@ -92,6 +95,9 @@ def standing(
         duty=election.duty,
         awaiting=tuple(awaiting),
         reason=reason,
+        left_out_for=strangers.get(left_out) or trouble(election, left_out)
+        if left_out in election.peers
+        else None,
         absent=bool(election.missed),
         outdated=election.bereft,
         holding_back=election.patience.long,

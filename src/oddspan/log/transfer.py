@@ -2,6 +2,8 @@
 
 The station in need asks, one bounded chunk at a time, so a sender keeps nothing and is never held up for
 long. A peer that does not answer, or whose own copy is damaged, is passed over for the other.
+A copy may be behind a slow link, where a chunk holds up the beats and each repeat adds to the queue. So it
+asks for as much as arrives in about half a second, and waits ever longer before it asks again.
 
 After a repair, the read that found the damage is made again. If it still fails at a record that was replaced,
 the fault is in the pages and not in the row, and the file counts as broken.
@@ -15,13 +17,24 @@ from itertools import islice
 from typing import Final
 
 from oddspan.log.database import BrokenStoreError, DamagedRecordError, StoreError
-from oddspan.log.messages import CHUNK_RECORDS, Fetch, Heartbeat, Message, RepairReply, RepairRequest, bounded
+from oddspan.log.messages import (
+    CHUNK_RECORDS,
+    MESSAGE_BYTES,
+    Fetch,
+    Heartbeat,
+    Message,
+    RepairReply,
+    RepairRequest,
+    bounded,
+)
 from oddspan.log.reader import Span
 from oddspan.log.record import Chain, LogHead, LogRecord, Note, RoundRecord, chain_of
 from oddspan.log.replica import Role
 from oddspan.log.store import Store
 
 RETRY_S: Final = 1.0
+MOST_RETRY_S: Final = 30.0
+LEAST_CHUNK_BYTES: Final = 8 << 10
 PATCH_RECORDS: Final = 64
 SCRUB_S: Final = 1.0
 SCRUB_RECORDS: Final = 64
@@ -37,6 +50,8 @@ class Transfer:
         self._store = store
         self._asked: LogHead | None = None
         self._asked_s = self._mended_s = self._scrubbed_s = float("-inf")
+        self.is_copy = False
+        self._retry_s, self._chunk_bytes = RETRY_S, LEAST_CHUNK_BYTES
         self._turn = 0
         self._mend_turn = 0
         self._scrubbed: dict[Chain, int] = {"round": 0, "note": 0}
@@ -75,14 +90,14 @@ class Transfer:
             for record in self.check(Span(chain, tip.length(chain) - 1, 1))
         )
 
-    def chunk(self, after: LogHead) -> tuple[LogRecord, ...]:
+    def chunk(self, after: LogHead, most_bytes: int) -> tuple[LogRecord, ...]:
         """What follows `after`, rounds and notes in their one order, up to any damage."""
 
         def read() -> Iterator[LogRecord]:
             notes = self._store.records("note", after.notes, CHUNK_RECORDS + 1)
             rounds = self._store.records("round", after.rounds, CHUNK_RECORDS)
             # Merging reads one note ahead, so no round is sent past a damaged note whose place is unknown.
-            return bounded(islice(merge(notes, rounds, key=_place), CHUNK_RECORDS))
+            return bounded(islice(merge(notes, rounds, key=_place), CHUNK_RECORDS), most_bytes)
 
         return self._sound(read)
 
@@ -118,15 +133,23 @@ class Transfer:
             hearing, key=lambda peer: (not beats[peer].sound, beats[peer].report.role is Role.LEADER)
         )
         ahead = [peer for peer in peers if beats[peer].report.state.saved.size > saved.size]
-        if ahead and (saved != self._asked or now_s - self._asked_s >= RETRY_S):
+        if ahead and (saved != self._asked or now_s - self._asked_s >= self._retry_s):
             self._turn += saved == self._asked
+            self._pace(saved == self._asked, now_s - self._asked_s)
             self._asked, self._asked_s = saved, now_s
-            yield ahead[self._turn % len(ahead)], Fetch(saved)
+            yield ahead[self._turn % len(ahead)], Fetch(saved, self._chunk_bytes)
         if self.wants_patches and now_s - self._mended_s >= RETRY_S:
             self._mended_s = now_s
             self._mend_turn += 1
             mend = RepairRequest(*sorted(self.damaged)[self._mend_turn % len(self.damaged)])
             yield from ((peer, mend) for peer in peers)
+
+    def _pace(self, is_repeat: bool, took_s: float) -> None:
+        self._retry_s = min(2 * self._retry_s, MOST_RETRY_S) if is_repeat and self.is_copy else RETRY_S
+        paced = self._chunk_bytes * RETRY_S / 2 / max(took_s, RETRY_S / 4)
+        self._chunk_bytes = (
+            min(max(int(paced), LEAST_CHUNK_BYTES), MESSAGE_BYTES) if self.is_copy else MESSAGE_BYTES
+        )
 
     def scrub(self, saved: LogHead, now_s: float) -> None:
         if now_s - self._scrubbed_s < SCRUB_S:

@@ -74,9 +74,9 @@ class Trust:
             return "knows of other replacements than this station, so the outdated one must be emptied"
         if mine.outdates(peer, theirs, beat.report.state.lost):
             return "runs on a disk that was replaced"
-        if mine.gave_up(theirs, beat.report.state):
+        if mine.gave_up(theirs, beat.report.state, beat.omits(peer)):
             return "holds rounds whose loss was accepted, so it must be emptied"
-        if theirs.gave_up(mine, self._replica.state):
+        if theirs.gave_up(mine, self._replica.state, beat.omits(self._name)):
             return "says that this station holds rounds whose loss was accepted, so it must be emptied"
         return None
 

@@ -129,8 +129,12 @@ class StationBackend:
             troubles[MOST_TROUBLES:] = [f"{len(troubles) - MOST_TROUBLES:,} more peers are refused"]
         of_feed = fed.warning if (fed := self._port_thread.port_server.intake.fed) else None
         members, disk = status.members or Membership(()), self._space.space
-        if members.left_out:
-            troubles.append(f"{members.left_out} is left out, so saving needs both other stations")
+        if status.left_out_for:
+            troubles.append(
+                f"{members.left_out} is left out, and there is no spare: it {status.left_out_for}"
+            )
+        if status.stale and len(status.awaiting) == 1 and len(members.stations) > 2:
+            troubles.append(f"if {status.awaiting[0]} is gone, see `oddspan go-on-without`")
         if disk and disk.is_low:
             troubles.append(disk.warning)
         return Status(
