@@ -31,7 +31,7 @@ def hopping():
     open_seat, note = Child.open, parent._Roll.note_first_tries
 
     def opening(child, seat):
-        child._failed = True
+        child._failed = child._failed_before = True
         return open_seat(child, seat)
 
     def noting(roll, link, family):

@@ -78,6 +78,14 @@ def test_a_link_finds_the_frequencies_that_work_and_follows_them(tmp_path, sent,
         assert not any(next(on for sender, on, _ in each if sender == 2) in band for each in rounds)
 
 
+def test_a_link_keeps_its_frequency_through_single_losses(tmp_path, sent):
+    site = chain(tmp_path, 30)
+    losses = [(number + later, loss) for number in range(8, 28, 3) for later, loss in ((0, 1.0), (1, 0.0))]
+    with no_new_schedule():
+        played(site, *(event(site, number, 0, "one_way_loss", 2, 1, loss) for number, loss in losses))
+    assert len({next(on for sender, on, _ in sent[number] if sender == 2) for number in range(6, 30)}) == 1
+
+
 def random_faults(site, rng):
     """Links that die or turn poor for some rounds, either way or both, and sensors that reboot."""
     links, events = site.links(np.arange(site.sensors)), []

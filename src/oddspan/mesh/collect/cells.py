@@ -6,8 +6,9 @@
 3. A fade outlasts those tries, so the cells are played again in a second *sweep*. That costs no idle
    listening: a parent knows whom it lacks, and its frame says *more* while it awaits them.
 4. A child that has heard nothing asks in the second sweep, before it sends a copy by another way.
-5. A first try keeps its frequency until it fails, and then takes that of its retry. Both ends see the
-   failure, so they need not talk of it. If they ever differ, the next first try fails, and they agree again.
+5. A first try keeps its frequency until it fails in two rounds running, and then takes that of its retry.
+   Both ends see the failures, so they need not talk of it. If they ever differ, the next first tries fail,
+   and they agree again.
 6. An end that has lately lost many frames is in a *storm*, and uses all its tries unasked.
 7. A round that is too short for a second sweep has no echo. Each family is confirmed twice, and a child that
    has heard nothing tries again unasked.

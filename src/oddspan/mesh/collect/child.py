@@ -39,6 +39,7 @@ class Child:
         "_confirmed",
         "_echo",
         "_failed",
+        "_failed_before",
         "_first",
         "_first_tries",
         "_flags",
@@ -79,8 +80,8 @@ class Child:
         self._is_whole = False
         """Whether its parent holds the same values, whichever form of a load has come."""
         self._first_tries: list[int] = []
-        self._failed = False
-        """Whether its parent has said that they failed in `_round`."""
+        self._failed = self._failed_before = False
+        """Whether its parent has said that they failed in `_round`, and whether they may have before."""
         self.is_lacked = False
         """Whether its parent has said so since its last try."""
         self._echo = 0
@@ -121,14 +122,20 @@ class Child:
     def is_stormy(self) -> bool:
         return self._losses > _STORMY_LOSSES or self._stormy >= self._link.round
 
+    @property
+    def _moves(self) -> bool:
+        """To another frequency. One failure is far more often chance, and the next frequency may be bad."""
+        return self._failed and self._failed_before
+
     def open(self, seat: Seat) -> int:
         """Begin a round. Returns its first try, as in a LISTEN."""
         link, follows = self._link, self._round + 1 == self._link.round
         # One round of silence mostly means that only the confirmation was lost.
-        if self._failed or self.silent_rounds > 1 or not follows:
+        if self._moves or self.silent_rounds > 1 or not follows:
             first = seat.family.start + seat.first
             slots = range(first, first + seat.cells)
             self._first_tries = [first_try(link, seat.parent, slot, link.round - 1) for slot in slots]
+        self._failed_before = self._failed or bool(self.silent_rounds) or not follows
         self._known = self._confirmed if follows and self._is_whole and self._load is None else None
         self._round, self._confirmed, self._load, self._flags = link.round, {}, None, MORE
         self._is_whole, self._failed, self.is_lacked = True, False, False
@@ -138,7 +145,7 @@ class Child:
     def next_try(self, seat: Seat) -> int:
         """The next round's first, if it knows that to be another than this round's."""
         link = self._link
-        return self._failed and first_try(link, seat.parent, seat.family.start + seat.first, link.round)
+        return self._moves and first_try(link, seat.parent, seat.family.start + seat.first, link.round)
 
     def glance(self, seat: Seat) -> Steps[None]:
         """In place of a round in this seat: is the parent there? It says in every round whom it lacks."""

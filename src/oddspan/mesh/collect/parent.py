@@ -29,13 +29,26 @@ _STORMY_CONFIRMATIONS: Final = 3
 class _Roll:
     """What a parent knows of one family."""
 
-    __slots__ = ("absent", "due", "first_tries", "followers", "losses", "pieces", "promised", "to", "vacant")
+    __slots__ = (
+        "absent",
+        "due",
+        "failed",
+        "first_tries",
+        "followers",
+        "losses",
+        "pieces",
+        "promised",
+        "to",
+        "vacant",
+    )
 
     def __init__(self, link: Link, family: Family, to: int) -> None:
         self.to = to
         """Of its confirmations. An adopted child is named, since another may have proposed the same slots."""
         slots = range(family.start, family.confirmation(0))
         self.first_tries = [first_try(link, link.node, slot, link.round - 1) for slot in slots]
+        self.failed = set(range(family.cells))
+        """The cells whose last first tries have, or that have had none."""
         self.absent: dict[int, int] = {}
         """For how many rounds before this one a cell has been vacant."""
         self.vacant: set[int] = set()
@@ -72,8 +85,9 @@ class _Roll:
         if self.due or self.losses:
             lost = self.due.difference(self.absent, self.followers)
             self.losses = excess_losses(self.losses, len(lost), family.cells - len(self.followers))
-        for cell in self.due:
+        for cell in self.due & self.failed:
             self.first_tries[cell] = first_try(link, link.node, family.start + cell, link.round)
+        self.failed = set(self.due)
 
 
 class Parent:
