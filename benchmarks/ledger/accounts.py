@@ -22,6 +22,7 @@ PURPOSES = (
     ("scan_", "scans"),
     ("Backups.", "backups"),
     ("standing_pass", "standing pass"),
+    ("await_early_call", "calls"),
     ("_fall_back", "fallback"),
     ("Collector.listen", "fallback"),
     ("tell_lack", "fallback"),

@@ -306,12 +306,16 @@ class Relay:
             last = link.timetable.last_call if overlong else link.timetable.downlink
             yield from self._follow_up(turn, last, cells)
         self._overdue = taken and self._cargo.note_bytes > _RIDING_BYTES
+        return taken
+
+    def await_early_call(self, role: TrunkRole, cells: Sequence[int]) -> Steps[None]:
+        """If its last final call has told it to. Meanwhile it keeps these `cells`."""
+        link = self._link
         if self.eager and not self._last:
             end = trunk.call_due(link.timetable.fallback_end(self._route.sweeps), role.lead)
             self._offers.cells = self._call_beats(trunk.call_due(self._next_due(), role.lead), end)
             if not self._cargo:
                 self.unpack((yield from link.receive(sorted({*self._offers.cells, *cells}), for_time=True)))
-        return taken
 
     def _call_beats(self, due: int, until: int) -> range:
         link = self._link

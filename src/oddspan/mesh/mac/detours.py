@@ -292,12 +292,14 @@ class Envelopes:
 
     def _pass_on(self, envelope: Envelope) -> None:
         link = self._link
+        onward = _forward(link, envelope, link.now)
+        # A wake would else be tried until the round ends, long after its message has gone another way.
+        onward.slots = [
+            each for each in onward.slots if each < link.now + _AWAKE_PERIODS * period(link.timetable)
+        ]
         pending = [each for each in self.outgoing if each.chances(link.now)]
         stale = [each for each in pending if len(each.payloads) > 1][:-1]
-        self.outgoing = [
-            *(each for each in pending[-_MOST_ENVELOPES:] if each not in stale),
-            _forward(link, envelope, link.now),
-        ]
+        self.outgoing = [*(each for each in pending[-_MOST_ENVELOPES:] if each not in stale), onward]
 
 
 def open_round(link: Link, route: Route) -> None:
