@@ -41,6 +41,7 @@ Joining every numbered file to its namesake would have been shorter. But `pier-2
 - A date whose time of day was empty was read as midnight. It is held.
 - Of a JSON key that came twice, only the last value was read. The decoder cannot report that, so the feed counts the colons of the text and of the encoded result.
 - Once the trials checked verdicts of peaks, 2 of about 700 seeds had one that only repeated a rival's verdict.
+- In 1 of about 1,400 seeds, a folder that came back old judged a second record again, among more peers. A rival in a round with late verdicts is now first held against those.
 
 ## What is still open
 

@@ -43,7 +43,7 @@ def test_each_reading_keeps_its_zero_amid_slow_restores_and_old_folders(tmp_path
     Trial(seed, tmp_path, works=True, setbacks=True).play()
 
 
-@pytest.mark.parametrize("seed", [387, 7000509])
+@pytest.mark.parametrize("seed", [387, 7000509, 7401197])
 def test_a_new_folder_repeats_no_verdict_on_a_fast_logger_s_first_round(tmp_path, seed):
     Trial(seed, tmp_path, works=True, setbacks=seed % 3 > 0, declared=True).play()
 

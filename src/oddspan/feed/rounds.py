@@ -178,7 +178,7 @@ class Rounds:
         had_any = False
         for due in list(rivals.due(db, head, now_s - wait_s, size)):
             this, whose = self.cells.load(due.place), np.zeros(self.cells.width, bool)
-            if self.recall.wanted or not self.recall.fill(this, self.intervals.at(due.place).site):
+            if self.recall.wanted or not self.recall.fill(this, self.intervals.at(due.place).site, True):
                 break
             for cell, (value, label) in due.values.items():
                 this.cells["value"][cell], this.cells["label"][cell], whose[cell[0]] = value, label, True
@@ -188,10 +188,10 @@ class Rounds:
             hearings = [each for each in hearings if (each.own & whose).any()]
             for each, decision in zip(hearings, self._verdicts(hearings), strict=True):
                 self._mind_cold(each)
-                if (each.judged & whose).any():
+                steps = np.where(each.own & whose, each.gauging.steps(each.records), np.nan)
+                if not (np.isnan(steps) | self.recall.compared(steps, decision.revision)).all():
                     digest = self._send_late(due.place, self._with_rivals(decision, each.own & whose))
-                    steps = each.gauging.steps(each.records)
-                    self._limits.show(due.place, np.where(each.own & whose, steps, np.nan))
+                self._limits.show(due.place, steps)
                 whose &= ~each.own
             self._unlisted.keep(this.place, whose)
             due.judged(db, digest)
