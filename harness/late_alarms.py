@@ -267,8 +267,22 @@ class LateAlarms:
                         e.rise.excursion.sample.value for _, e in rises if e.rise.excursion.shown == sensor
                     )
                     is_shown = any(2 * max(LOW - each, each - HIGH) > over[tick] for each in told)
+                    is_shown = is_shown or self._awaits_an_operator_for(sensor, tick, last)
                     if not (is_shown or any(first <= step <= last for step, _ in rises)):
                         yield f"S{sensor} went much further beyond a limit by tick {tick}, unpaged"
+
+    def _awaits_an_operator_for(self, sensor, tick, last):
+        """Whether a page came with that very value of it, showed a graver one, and is untouched since."""
+        values = self.records.rows[:, sensor]
+        steps = {self.came[each, sensor][0] for each in np.flatnonzero(values == values[tick])}
+        deeds = [each for each in self.watch.deeds if each.change != "unshelved" and each.step <= last]
+        return any(
+            event.rise.excursion.sample.value >= values[tick] > HIGH
+            and not event.alarm.shelf
+            and not any(deed.alarm == event.alarm.id and deed.step >= step for deed in deeds)
+            for step, event in self.watch.rises("limit", sensor)
+            if step in steps and step <= last
+        )
 
     def _resets(self, sensor):
         own = (each for each in self.watch.deeds if each.alarm.startswith(f"outlier-{sensor}-"))

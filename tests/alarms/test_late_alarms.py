@@ -330,6 +330,7 @@ def test_growth_that_would_only_just_have_risen_in_time_rises_behind_a_late_logg
         8201847,
         8201914,
         8203391,
+        9610187,
         200051,
         200067,
         200122,
