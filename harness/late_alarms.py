@@ -171,6 +171,7 @@ class LateAlarms:
             if quiet >= self.delays.off_rounds:
                 break
             crowded += [tick] * int(said[tick] == -1)
+        crowded += [tick for tick in range(ticks[0], ticks[-1]) if said[tick] == -1]
         first = min(self.came[tick, sensor][0] for tick in (*crowded, *ticks))
         whole = max(self.came[tick, each][0] for tick in range(due + 1) for each in range(SENSORS))
         later = (t for t in range(ticks[-1] + 1, TICKS) if said[t] == 1 and self.came[t, sensor][0] < first)
@@ -229,7 +230,7 @@ class LateAlarms:
 
     def _is_told_of(self, sensor, ticks):
         """While records are late, its crowd may not be known to have failed. One of those must then page."""
-        rows, first = self.records.rows[ticks], min(self.came[tick, sensor][0] for tick in ticks)
+        rows, first = self.records.rows[ticks], min(self.came[ticks[0], each][0] for each in range(SENSORS))
         crowd = np.flatnonzero((abs(rows - rows[:, [sensor]]) < THRESHOLD).any(axis=0)).tolist()
         return bool(self.watch.rises("outlier", sensor)) or any(
             self._is_open("outlier", each, first, len(self.watch.verdicts)) for each in crowd

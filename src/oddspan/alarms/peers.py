@@ -63,7 +63,7 @@ def compared(
             continue
         values, k, d = steps[sensors], channel.k, channel.threshold_steps
         peers = np.sort(values[is_peer])
-        suspects = np.flatnonzero(is_read[sensors] & (~is_peer | np.isin(values, _sparse(peers, k, d))))
+        suspects = np.flatnonzero(is_read[sensors] & (~is_peer | _is_sparse(values, peers, k, d)))
         near = _company(values[suspects], peers, d) - is_peer[suspects]
         apart, is_certain = suspects[near < k], near[near < k] + is_unreached[sensors].sum() < k
         columns = sensors[apart], values[apart], _distances(values[apart], peers, k + is_peer[apart])
@@ -77,10 +77,11 @@ def compared(
     return Compared(structs.replace(decision, channels=channels), among_failed)
 
 
-def _sparse(peers: Steps, k: int, d: int) -> Steps:
-    """Those of the sorted peers that have not k others within d on one side. Only they need counting."""
+def _is_sparse(values: Steps, peers: Steps, k: int, d: int) -> NDArray[np.bool_]:
+    """Whether each is a peer's without k others within d on one side. Only those need counting."""
     is_tight, ends = peers[k:] - peers[:-k] < d, np.zeros(k, bool)
-    return peers[~(np.append(is_tight, ends) | np.append(ends, is_tight))]
+    sparse = np.append(peers[~(np.append(is_tight, ends) | np.append(ends, is_tight))], np.inf)
+    return np.asarray(sparse.take(np.searchsorted(sparse, values), mode="clip") == values)
 
 
 def _company(values: Steps, peers: Steps, d: int) -> NDArray[np.intp]:

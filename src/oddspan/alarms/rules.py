@@ -122,7 +122,7 @@ class Tracker(Struct, omit_defaults=True):
             for revised in site.revisions_after(self.revision):
                 self._revise(revised, step)
             excused = self.excused_sensors = self.schedule.take(decision, site)
-            self.runs.take(decision, site)
+            self.runs.take(decision, site, only_absences=True)
         instant, latest = self.chronology.place(decision, site, late), latest or site
         verdict = self.outliers.read(decision, site, latest, instant, self.round, late)
         at = self.chronology.take(verdict.decision, site, instant, late)

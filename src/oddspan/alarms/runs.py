@@ -39,15 +39,17 @@ class Runs(Struct, omit_defaults=True):
     open: dict[RunKind, list[tuple[int, int, tuple[int, int]]]] = field(default_factory=dict)
     """The stretches whose runs have not ended, with the first and last round of each so far."""
 
-    def take(self, decision: Decision, site: Site) -> list[ListRun]:
+    def take(self, decision: Decision, site: Site, only_absences: bool = False) -> list[ListRun]:
         """Returns the runs that the round ends. One that cannot tell ends none."""
         self.rounds, ended = decision.round + 1, []
         has_verdict = decision.status in ("complete", "partial")
-        for kind, evidence in self._evidence(decision, site).items():
+        lists = absences(decision, site) if only_absences else self._evidence(decision, site)
+        before, self.open = self.open, {}
+        for kind, evidence in lists.items():
             # Any round that does not list a sensor as absent has heard it.
             tells = has_verdict or kind in ("unreached", "no_reading")
             going = []
-            for start, stop, rounds, said in overlay(self.open.get(kind, []), evidence):
+            for start, stop, rounds, said in overlay(before.get(kind, []), evidence):
                 if said is Condition.PRESENT:
                     going.append((start, stop, (rounds[0] if rounds else decision.round, decision.round)))
                 elif rounds and (said is Condition.UNKNOWN or not tells):

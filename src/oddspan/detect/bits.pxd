@@ -55,6 +55,8 @@ cdef class Reader:
     cpdef long long rice_code(self, int shift)
     @cython.locals(shift=int, size=Py_ssize_t)
     cpdef list rice(self, count)
+    @cython.locals(shift=int, size=Py_ssize_t, place=Py_ssize_t, cells=cython.longlong[:], numbers=object)
+    cpdef rice_array(self, count)
     @cython.locals(order=word_t, size=Py_ssize_t)
     cpdef list numbers(self, count)
     @cython.locals(count=object)

@@ -3,6 +3,7 @@
 It is compiled with the C types of bits.pxd. There a literal has 32 bits, so shifts start from `_ONE`.
 """
 
+from array import array
 from collections.abc import Iterable, Sequence
 
 from oddspan.errors import DecodeError
@@ -237,6 +238,15 @@ class Reader:
         shift = self.rice_shift(min(count, self.bits_left() + 1))
         size = count
         return [self.rice_code(shift) for _ in range(size)]
+
+    def rice_array(self, count: int) -> "array[int]":
+        """As `rice`, with no object for each number."""
+        shift = self.rice_shift(min(count, self.bits_left() + 1))
+        size = count
+        cells = numbers = array("q", bytes(8 * size))
+        for place in range(size):
+            cells[place] = self.rice_code(shift)
+        return numbers
 
     def numbers(self, count: int) -> list[int]:
         if count > self.bits_left():

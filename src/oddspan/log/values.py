@@ -65,10 +65,12 @@ def value_columns(decision: Decision) -> tuple[NDArray[np.int64], NDArray[np.int
         return known, own
     source = Reader(decision.values)
     count, first = source.number(), source.signed(8)  # As `Reader.rising`, but with no loop in Python.
-    sensors = first + np.append(0, np.cumsum(np.fromiter(source.rice(count - 1), np.int64, count - 1) + 1))
-    values = source.signed(10) + np.fromiter(source.rice(count), np.int64, count)
+    sensors = first + np.append(0, np.cumsum(np.asarray(source.rice_array(count - 1)) + 1))
+    values = source.signed(10) + np.asarray(source.rice_array(count))
     places = np.searchsorted(sensors, known)
     is_new = np.append(sensors, -1)[places] != known
+    if not is_new.any():
+        return sensors, values
     return np.insert(sensors, places[is_new], known[is_new]), np.insert(values, places[is_new], own[is_new])
 
 
