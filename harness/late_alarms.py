@@ -165,14 +165,15 @@ class LateAlarms:
 
         If damage swings, and the next spell's records came before that, those between are needed too.
         """
-        crowded, quiet = [], 0  # In a failed crowd, its spell may have begun and paged before it was listed.
-        for tick in reversed(range(ticks[0])):
-            quiet = 0 if said[tick] == -1 else quiet + (said[tick] == 0)
-            if quiet >= self.delays.off_rounds:
-                break
-            crowded += [tick] * int(said[tick] == -1)
-        crowded += [tick for tick in range(ticks[0], ticks[-1]) if said[tick] == -1]
-        first = min(self.came[tick, sensor][0] for tick in (*crowded, *ticks))
+        spell = [tick for tick in range(ticks[0], ticks[-1] + 1) if abs(said[tick]) == 1]
+        for around in reversed(range(ticks[0])), range(ticks[-1] + 1, TICKS):
+            quiet = 0  # In a failed crowd, the spell reaches beyond its listings, and may have paged there.
+            for tick in around if (said == -1).any() else ():
+                quiet = 0 if said[tick] == -1 else quiet + (said[tick] == 0)
+                if quiet >= self.delays.off_rounds:
+                    break
+                spell += [tick] * int(said[tick] == -1)
+        first = min(self.came[tick, sensor][0] for tick in spell)
         whole = max(self.came[tick, each][0] for tick in range(due + 1) for each in range(SENSORS))
         later = (t for t in range(ticks[-1] + 1, TICKS) if said[t] == 1 and self.came[t, sensor][0] < first)
         between = [t for t in range(ticks[-1] + 1, next(later, 0)) if said[t] == 0]
@@ -237,17 +238,22 @@ class LateAlarms:
         )
 
     def _missed_growth(self):
-        """No listings may last outside the deadbands of all that was shown. A reset spends those so far."""
+        """No listings may last outside the deadbands of all that was shown. A reset spends those so far.
+
+        Behind a feed, old readings of its twins can hide one until all records of its tick have come.
+        """
         on, steps = self.delays.on_rounds, len(self.watch.verdicts)
+        whole = np.array([max(self.came[tick, s][0] for s in range(SENSORS)) for tick in range(TICKS)])
         for sensor, values in enumerate(self.records.rows.T):
             shown = [(step, each.rise.reading.value) for step, each in self.watch.rises("outlier", sensor)]
             came = np.array([self.came[tick, sensor][0] for tick in range(TICKS)])
+            proved = whole if self.records.is_fed else came
             for first, last in pairwise([-1, *(each.step for each in self._resets(sensor)), steps]):
                 news = self.distances[:, sensor] > 0
                 for value in (value for step, value in shown if step > first):
                     distance = self.distances[values == value, sensor].max()
                     news &= abs(values - value) >= max(4 * THRESHOLD, distance / 2)
-                said = np.where(np.isnan(values), np.nan, news & (first < came) & (came <= last))
+                said = np.where(np.isnan(values), np.nan, news & (first < came) & (proved <= last))
                 for _, due in spells(said, on, self.delays.off_rounds):
                     yield f"S{sensor} grew to {values[due]:.0f} by tick {due}, and no rise showed as much"
 
@@ -273,16 +279,16 @@ class LateAlarms:
                         yield f"S{sensor} went much further beyond a limit by tick {tick}, unpaged"
 
     def _awaits_an_operator_for(self, sensor, tick, last):
-        """Whether a page came with that very value of it, showed a graver one, and is untouched since."""
-        values = self.records.rows[:, sensor]
-        steps = {self.came[each, sensor][0] for each in np.flatnonzero(values == values[tick])}
-        deeds = [each for each in self.watch.deeds if each.change != "unshelved" and each.step <= last]
+        """Whether that very value of it came, and then a graver page, since an operator last acted."""
+        values, deeds = self.records.rows[:, sensor], self.watch.deeds
+        acts = (e.step for e in deeds if e.alarm.startswith("limit") and e.change != "unshelved")
+        acted = max((step for step in acts if step <= last), default=-1)
+        arrivals = (self.came[each, sensor][0] for each in np.flatnonzero(values == values[tick]))
+        since = min((step for step in arrivals if step > acted), default=np.inf)
         return any(
-            event.rise.excursion.sample.value >= values[tick] > HIGH
-            and not event.alarm.shelf
-            and not any(deed.alarm == event.alarm.id and deed.step >= step for deed in deeds)
+            event.rise.excursion.sample.value >= values[tick] > HIGH and not event.alarm.shelf
             for step, event in self.watch.rises("limit", sensor)
-            if step in steps and step <= last
+            if since <= step <= last
         )
 
     def _resets(self, sensor):

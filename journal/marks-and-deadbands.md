@@ -21,7 +21,7 @@ prototype missed 9 and 45.
 | Feed, of 312 | 68 | 13 | 13 |
 | Mesh, of 304 | 60 | 52 | 52 |
 
-The product and the prototype missed equally many of every kind of case. They paged sound gauges equally often (84 and 82 times), and damaged ones
+On two further seeds, with the final rules, both missed 13 and 48. The product and the prototype missed equally many of every kind of case. They paged sound gauges equally often (84 and 82 times), and damaged ones
 again 136 and 136 times behind a feed, and 185 and 187 times on a mesh. The marks alone find a fall to the deck's readings and a further loss of a half.
 The peers alone find the slow gauges and the 39 members that join a crowd, which a mesh still misses.
 
@@ -83,8 +83,12 @@ in ways that 0.4.1 lets pass. No note says how far that release had judged witho
 ## Crowds and late records
 The check of late records excused every reading in a failed crowd, and so demanded nothing of rule 5. It now counts the peers itself, and in time each such member must page in its round.
 I also demanded an alarm of its own when records come late. That failed on 3 of 200 seeds, for a reason in the rule: while a logger is away no failure is certain, so failed members
-stay peers, and a backlog in reverse brings a member before the failure of those that hide it. Another member of the crowd paged in each case, and the check now demands that much.
+stay peers, and a backlog in reverse brings a member before the failure of those that hide it. Another member of the crowd paged in each case, and the check now demands that much, from the time of the failure on.
 Leaving out uncertain failures too would let a late logger deprive sound twins of their peers. That was not tried.
+
+Of 3,500 seeds, seven more failed where the check asked more than the manual says, and it was widened for each kind. A spell that reaches into a crowd had paged there (three seeds).
+A crowd had paged, and was reset, before a member's records came (one). An overload had already raised a page that named a graver one and was still unacknowledged (two).
+The verdicts that proved three readings' growth came only after a reset (one). The last five thousand seeds were drawn after those changes.
 
 ## One place
 A live station's watcher had a tracker of its own until the index first told it whom to watch. It now keeps the list that the mesh holds. In lockstep the wall clock would decide when the

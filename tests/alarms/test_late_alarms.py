@@ -275,7 +275,22 @@ def test_overruling_a_relapse_does_not_disprove_an_alarm_that_was_proved(cluster
 
 @pytest.mark.parametrize(
     "seed",
-    [40694, 41150, 41597, 41869, 50905, 90626, 100207, 420973, 4600314, 4600486, 4601629, 8100009, 8201581],
+    [
+        40694,
+        41150,
+        41597,
+        41869,
+        50905,
+        90626,
+        100207,
+        420973,
+        4600314,
+        4600486,
+        4601629,
+        8100009,
+        8201581,
+        9720422,
+    ],
 )
 def test_brief_growth_within_a_reordered_backlog_rises_as_it_would_have_in_time(tmp_path, seed):
     assert LateAlarms(tmp_path, seed).breaches() == []
@@ -331,6 +346,7 @@ def test_growth_that_would_only_just_have_risen_in_time_rises_behind_a_late_logg
         8201914,
         8203391,
         9610187,
+        9630095,
         200051,
         200067,
         200122,
@@ -351,7 +367,9 @@ def test_growth_after_a_page_that_showed_a_small_distance_rises(tmp_path, seed):
     assert LateAlarms(tmp_path, seed).breaches() == []
 
 
-@pytest.mark.parametrize("seed", [9400003, 9400005, 9400031, 9500012, 9500116, 9500182, 9520019, 9520066])
+@pytest.mark.parametrize(
+    "seed", [9400003, 9400005, 9400031, 9500012, 9500116, 9500182, 9520019, 9520066, 9530092]
+)
 def test_members_that_fail_alike_hide_no_other_in_whatever_order_their_records_come(tmp_path, seed):
     assert LateAlarms(tmp_path, seed, crowded=True).breaches() == []
 
