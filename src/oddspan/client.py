@@ -256,6 +256,11 @@ class StationSource:
 
         patient, url = StationSource(self._url, self._token, _FILING_S), f"{self._url}/api/archive"
         with self._reading() as client, TemporaryDirectory(prefix="oddspan-archive-") as scratch:
+            if (
+                client.get(url, params={"until": iso(0), "since": iso(0)}).status_code
+                == httpx.codes.NOT_FOUND
+            ):
+                raise UserError(f"{_shown(self._url)} runs an earlier release, which has no archive")
             patient._page(client, "archive", msgspec.Raw, **dict.fromkeys(("since", "until"), iso(0)))
             with client.stream("GET", url, params=query.parameters | {"format": "csv"}) as response:
                 _require_success(response, self._url)

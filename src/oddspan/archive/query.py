@@ -14,7 +14,6 @@ from oddspan.protocol.medians import BLOCK_MS
 
 TIME: Final = (pl.col("block").cast(pl.Int64) * BLOCK_MS).cast(pl.Datetime("ms", "UTC")).alias("time")
 BLOCK: Final = pl.col("time").dt.epoch("ms") // BLOCK_MS
-TIME_FORMAT: Final = "%Y-%m-%dT%H:%M:%SZ"
 PART_ROWS: Final = 1_200_000
 """About so many medians are read at a time. Fewer read each tile more often."""
 
@@ -41,6 +40,13 @@ def answer(medians: Medians, query: ArchiveQuery) -> Iterator[pl.DataFrame]:
         groups = (names[first : first + step] for first in range(0, len(names) or 1, step))
         rows = pl.concat(_selected(medians.rows(group, blocks), query) for group in groups)
         yield _wide(rows, names) if query.form == "wide" else rows.sort("time", maintain_order=True)
+
+
+def with_text_times(part: pl.DataFrame) -> pl.DataFrame:
+    """Each time is written once, however many sensors share it."""
+    times = part["time"].unique()
+    texts = times.dt.strftime("%Y-%m-%dT%H:%M:%SZ")
+    return part.with_columns(part["time"].replace_strict(times, texts, return_dtype=pl.String))
 
 
 def read_answer(path: Path, query: ArchiveQuery) -> Iterator[pl.DataFrame]:

@@ -262,14 +262,14 @@ def write_parquet(path: Path, columns: dict[str, type], table: Iterable[Row]) ->
 
 def write_frames(path: Path, parts: Iterable["pl.DataFrame"], format: str) -> None:
     """As the other writers do, for the archive's millions of rows. There must be at least one part."""
-    from oddspan.archive.query import TIME_FORMAT
+    from oddspan.archive.query import with_text_times
     from oddspan.readings.parts import write_parts
 
     if format == "parquet":
         return write_parts(path, parts)
     with path.open("w", encoding="utf-8-sig" if format == "csv" else "utf-8", newline="") as out:
         for number, part in enumerate(parts):
-            part = part.with_columns(part["time"].dt.strftime(TIME_FORMAT))
+            part = with_text_times(part)
             if format == "jsonl":
                 out.write(part.write_ndjson())
                 continue

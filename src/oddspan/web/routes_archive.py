@@ -70,13 +70,13 @@ async def archive(
 
 def _pieces(parts: Iterator["pl.DataFrame"], format: str) -> Iterator[bytes]:
     """The first comes only once the query has proved to be sound."""
-    from oddspan.archive.query import TIME_FORMAT
+    from oddspan.archive.query import with_text_times
 
     separator = ""
     for number, part in enumerate(parts):
         if number == 0:
             yield part.clear().write_csv().encode() if format == "csv" else b"["
-        part = part.with_columns(part["time"].dt.strftime(TIME_FORMAT))
+        part = with_text_times(part)
         for rows in part.iter_slices(_PIECE_CELLS // part.width + 1):
             text = (
                 rows.write_csv(include_header=False)
