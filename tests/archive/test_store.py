@@ -8,6 +8,7 @@ import pytest
 
 import oddspan
 from harness.archives import FIRST_BLOCK, long_table, save_medians, standing, unruly_batches, write_store
+from harness.processes import oddspan as command
 from harness.web.fake import FakeBackend, Log, served
 from harness.web.helpers import small_site
 from oddspan.archive import store
@@ -89,6 +90,15 @@ def test_a_station_whose_log_was_restored_serves_no_median_of_the_lost_part(tmp_
         with served(site, tmp_path) as cluster:
             save_medians(cluster, batches)
             assert oddspan.Results(cluster.urls[0]).archive().rows() == long_table(batches)
+
+
+def test_a_backup_has_the_archive_and_its_file(tmp_path, site):
+    batches = unruly_batches(5, SENSORS, BLOCKS, 30)
+    folder = write_store(tmp_path / "a", History.begin(site), batches)
+    ArchiveStore(folder / FILE).read_through(StoreReader(folder), 20)
+    assert command("backup", folder, tmp_path / "copy").returncode == 0
+    assert ArchiveStore(tmp_path / "copy" / FILE).read.notes == 20
+    assert oddspan.Results(tmp_path / "copy").archive().rows() == long_table(batches)
 
 
 def test_a_station_that_cannot_write_the_file_still_serves_every_median(tmp_path, site, monkeypatch):

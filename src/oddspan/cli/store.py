@@ -33,15 +33,17 @@ def backup(
     folder: Folder, target: Annotated[Path, typer.Argument(help="A new or empty folder.", show_default=False)]
 ) -> None:
     """Copy a station's store, also while it runs, and check the copy."""
+    from oddspan.archive import notes as archive
     from oddspan.exceedances import register
     from oddspan.history import snapshot
-    from oddspan.log import tools
+    from oddspan.log import database, tools
 
     signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))  # It then deletes its half copy.
     with _progress("Copying and checking") as progress:
         saved = tools.backup(folder, target, progress)
         snapshot.copy(folder, target)
-        register.copy(folder, target)
+        for cache in register.FILE, archive.FILE:
+            database.copy_cache(folder / cache, target)
     print(f"{target} holds a checked copy: {_contents(saved)}")
 
 

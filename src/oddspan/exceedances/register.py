@@ -18,7 +18,7 @@ from msgspec import Struct, msgpack, structs
 
 from oddspan.api.periods import NEVER_MS
 from oddspan.exceedances.rule import Burst, Overrun, Side, bursts, merged
-from oddspan.log.database import connect
+from oddspan.log.database import connect, copied
 
 S = TypeVar("S", bound=Overrun)
 
@@ -79,7 +79,7 @@ class Register:
         """It begins as a copy of that file, if that is sound."""
         with suppress(*FAULTS):
             if path:
-                return cls(_copied(path, _memory()))
+                return cls(copied(path, _memory()))
         return cls(_memory())
 
     def close(self) -> None:
@@ -144,15 +144,6 @@ class Register:
         return [unpacked(body, Burst) for *_, body in rows]
 
 
-def copy(folder: Path, target: Path) -> None:
-    """Into a backup, if it can be."""
-    try:
-        with closing(connect(target / FILE, "rwc")) as db:
-            _copied(folder / FILE, db)
-    except sqlite3.Error:
-        (target / FILE).unlink(missing_ok=True)
-
-
 def packed(overrun: Overrun) -> bytes:
     bits = overrun.sensors.to_bytes(-(-overrun.sensors.bit_length() // 8), "little")
     return zlib.compress(msgpack.encode((structs.replace(overrun, sensors=0), bits)), 1)
@@ -170,11 +161,3 @@ def _unzipped(body: object) -> bytes:
 
 def _memory() -> sqlite3.Connection:
     return sqlite3.connect(":memory:", isolation_level=None, check_same_thread=False)
-
-
-def _copied(path: Path, target: sqlite3.Connection) -> sqlite3.Connection:
-    with closing(connect(path, "ro")) as source:
-        source.execute("BEGIN")
-        source.execute("PRAGMA schema_version")  # A lock is waited for here, and only for a few seconds.
-        source.backup(target)
-    return target

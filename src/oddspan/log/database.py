@@ -84,6 +84,23 @@ def connect(path: Path, mode: str, alone: bool = False) -> sqlite3.Connection:
     return db
 
 
+def copied(path: Path, target: sqlite3.Connection) -> sqlite3.Connection:
+    with closing(connect(path, "ro")) as source:
+        source.execute("BEGIN")
+        source.execute("PRAGMA schema_version")  # A lock is waited for here, and only for a few seconds.
+        source.backup(target)
+    return target
+
+
+def copy_cache(path: Path, folder: Path) -> None:
+    """Into a backup, if it can be."""
+    try:
+        with closing(connect(folder / path.name, "rwc")) as db:
+            copied(path, db)
+    except sqlite3.Error:
+        (folder / path.name).unlink(missing_ok=True)
+
+
 def sync(path: Path) -> None:
     descriptor = os.open(path, os.O_RDONLY)
     try:
