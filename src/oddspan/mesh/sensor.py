@@ -707,5 +707,6 @@ class Sensor:
         if route.wants_census and self._report_round < self.link.round:
             self._report_round = self.link.round + 1 + self.held.links.turn
         self._uncalled = 0
-        self._carrier.relay.offer_plan(self._next_plan)
+        if self._next_plan is not UNASKED:  # Even in place of a later one, as the others begin with it too.
+            self._carrier.relay.plan = self._next_plan
         self._next_plan, self._unheard = UNASKED, frozenset()

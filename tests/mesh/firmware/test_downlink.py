@@ -5,12 +5,14 @@ from itertools import permutations
 from unittest.mock import patch
 
 import pytest
+from msgspec.structs import replace
 
 from harness.mesh.revisions import grid
 from harness.mesh.trunks import no_new_schedule
 from harness.scenes import event, played, routes_of
 from oddspan.mesh.collect.cargo import Topic
 from oddspan.mesh.downlink import Forwarder, Heading, Parcel, cell_of
+from oddspan.mesh.gateway.gateway import Gateway
 from oddspan.mesh.routes import Neighbour
 from oddspan.mesh.sensor import Sensor
 from oddspan.mesh.updates import Update
@@ -141,3 +143,24 @@ def test_a_leaf_whose_fallback_another_gateway_has_changed_gets_it_back_with_its
     played(deck(tmp_path, 45), on_decision=change)
     fallbacks = firmware[SENSORS].shifts.ledger.fallbacks
     assert {node: firmware[node].held.fallback for node in range(SENSORS)} == fallbacks
+
+
+def test_the_plan_may_change_while_a_start_is_announced_and_the_new_trunk_begins_with_one(tmp_path, firmware):
+    held, first, plans = [], [], []
+
+    def changing(gateway, finish, close=Gateway._close):
+        """Between the installer's plan and the stations', in every round."""
+        number, shifts, standing = gateway.link.round, gateway.shifts, gateway.collector.standing
+        plans.append(gateway._plan.queries[0])
+        if shifts.notice:
+            held.append({each.question for each in standing})
+            finish = replace(finish, plan=plans[0] if number % 2 else plans[5])
+        elif number == shifts.ledger.current.start > 0:
+            first.extend(each.question in gateway.collector.questions and each.question for each in standing)
+        return close(gateway, finish)
+
+    with patch.object(Gateway, "_close", changing):
+        decisions = played(deck(tmp_path, 45)).decisions
+    assert len(set().union(*held)) > 6
+    assert len(set(first)) == 1 and all(first)
+    assert {each.status for each in decisions} == {"complete"}

@@ -91,6 +91,8 @@ class Gateway:
         self.collector = Collector(self.link, kinds, graph.size, graph.row, graph.value_bytes)
         self._look_after({})
         self._plan: Question | None = Question(FIRST_PLAN, [first_plan])
+        self._briefing = self._plan
+        """The plan that parcels bring. It stays once a schedule has a start, so its trunk begins with one."""
         self.collector.questions[FIRST_PLAN] = [first_plan]
         self._tried_unheard = False
         self._word: Ask | Finish | None = None
@@ -136,7 +138,7 @@ class Gateway:
             self._serve_routes()
 
     def _forget_plans(self) -> None:
-        self._plan, self.collector.questions = None, {}
+        self._plan, self._briefing, self.collector.questions = None, None, {}
 
     def _follow_revisions(self) -> None:
         """Not before the standing pass: a round's first steps are chosen while the last round still lasts."""
@@ -399,7 +401,7 @@ class Gateway:
         return self._answer(queries, last=not in_time)
 
     def _open_downlink(self) -> None:
-        self._upkeep.open_downlink(self._plan, self._post)
+        self._upkeep.open_downlink(self._briefing, self._post)
 
     def _answer(self, queries: list[bytes], last: bool) -> Answer:
         link, collector, files, own = self.link, self.collector, self.collector.files, self._charge.own
@@ -441,17 +443,15 @@ class Gateway:
 
     def _close(self, finish: Finish | None) -> Steps[None]:
         link, collector, shifts = self.link, self.collector, self.shifts
-        # Once a schedule has a start, the plan stays that which its aggregators are sent.
-        is_frozen = shifts.notice or shifts.undeposited
-        if (
-            finish
-            and finish.plan
-            and (not self._plan or ([finish.plan] != self._plan.queries and not is_frozen))
-        ):
+        if finish and finish.plan and (not self._plan or [finish.plan] != self._plan.queries):
             self._plan = Question((self._row, link.round, 0), [finish.plan])
             collector.questions[self._plan.name] = self._plan.queries
             for name in [each for each in collector.questions if not each[2]][:-_KEPT_PLANS]:
                 del collector.questions[name]
+        if not (self._briefing and (shifts.notice or shifts.undeposited)):
+            self._briefing = self._plan
+        elif self._briefing.name not in collector.questions:
+            collector.questions = {self._briefing.name: self._briefing.queries} | collector.questions
         stale = self._plan and not collector.is_held(self._plan.name)
         split = self._plan and any(each.question != self._plan.name for each in collector.standing)
         self._unfinished_rounds = 0 if finish else self._unfinished_rounds + 1

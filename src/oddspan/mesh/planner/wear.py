@@ -94,7 +94,8 @@ class Wear:
         """Whether one of the worst off has, since the means were these."""
         rations_uc = np.maximum(_RATION_UC, _RATION_DOWNLINKS * self._downlink_uc / max(1, self._rounds))
         worst_off = self.excess() * PRICE_UC > _WORST_OFF_UC
-        return bool(np.any(worst_off & (self.mean_uc - before_uc > rations_uc)))
+        used_uc = (self.mean_uc - before_uc)[:-1]
+        return bool(np.any(worst_off[:-1] & (used_uc > rations_uc[:-1] * self._batteries)))
 
     def excess(self) -> Floats:
         """The logarithm of each node's price."""
