@@ -91,7 +91,7 @@ class Gateway:
         self.collector = Collector(self.link, kinds, graph.size, graph.row, graph.value_bytes)
         self._look_after({})
         self._plan: Question | None = Question(FIRST_PLAN, [first_plan])
-        self._briefing = self._plan
+        self._briefing: Question | None = self._plan
         """The plan that parcels bring. It stays once a schedule has a start, so its trunk begins with one."""
         self.collector.questions[FIRST_PLAN] = [first_plan]
         self._tried_unheard = False
