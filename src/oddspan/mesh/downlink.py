@@ -281,7 +281,9 @@ class Forwarder:
             stuck = [held for held, outgoing in due if held.heading.rousing and not outgoing.answered]
             ways = (held.parcel.longest_way() for held in stuck if held.heading.deputed is not None)
             self.asleep, self.sleepers = bool(stuck), max(ways, key=len, default=[])[:-1][:TRAIN_LANES]
-            failed = (held for held, outgoing in due if outgoing.starts and not outgoing.answered)
+            # A hop whose sender is always at work in the receiver's cell is as useless as a dead one.
+            tried = ((held, each) for held, each in due if each.starts or not (held.yields or held.failures))
+            failed = (held for held, outgoing in tried if not outgoing.answered)
             self.blocked = [held.to.node for held in failed if link.round - held.came in _BLAMING_AGES]
 
     def take(self, message: Message) -> Message | None:

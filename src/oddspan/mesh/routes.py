@@ -264,3 +264,5 @@ class Flash(Struct, array_like=True):
     """A rival protocol's sensor takes none."""
     capacity_uc: float = 0
     """As installed, unless it has the site's battery."""
+    briefing: tuple[tuple[int, int, int], list[bytes]] | None = None
+    """The standing plan with which it begins its coming route."""

@@ -108,7 +108,6 @@ class Sensor:
         "_invites",
         "_kinds",
         "_memory",
-        "_next_plan",
         "_notes",
         "_recorder",
         "_report_round",
@@ -163,8 +162,6 @@ class Sensor:
         """They hold for as long as it dozes through every round."""
         self._dated: Route | None = None
         """A mend that has come ahead of its round."""
-        self._next_plan = UNASKED
-        """The standing plan with which it begins its coming route."""
         self._invites: list[tuple[int, Invite]] = []
         """Each with the round in which it came."""
         self._helper: Neighbour | None = None
@@ -642,7 +639,7 @@ class Sensor:
             elif update.route.mended > held.route.mended:
                 self._mend(update.route, False, update.plan)
         if update.plan:
-            self._next_plan, self._notes[Topic.PLANNED, link.node] = update.plan, b""
+            held.briefing, self._notes[Topic.PLANNED, link.node] = update.plan, b""
         stale = heading.deputed is not None and heading.deputed <= self._woken
         if update.mend and not (stale or (update.polite and self._is_served())):
             self._mend(update.mend, update.recast, update.plan)
@@ -707,6 +704,6 @@ class Sensor:
         if route.wants_census and self._report_round < self.link.round:
             self._report_round = self.link.round + 1 + self.held.links.turn
         self._uncalled = 0
-        if self._next_plan is not UNASKED:  # Even in place of a later one, as the others begin with it too.
-            self._carrier.relay.plan = self._next_plan
-        self._next_plan, self._unheard = UNASKED, frozenset()
+        if self.held.briefing:  # Even in place of a later plan, as the others begin with it too.
+            self._carrier.relay.plan = Question(*self.held.briefing)
+        self.held.briefing, self._unheard = None, frozenset()

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from harness.mesh.revisions import grid
 from harness.mesh.trunks import no_new_schedule
-from harness.scenes import event, played, routes_of
+from harness.scenes import event, played, power, routes_of
 from oddspan.mesh.collect.cargo import Topic
 from oddspan.mesh.downlink import Forwarder, Heading, Parcel, cell_of
 from oddspan.mesh.gateway.gateway import Gateway
@@ -164,3 +164,20 @@ def test_the_plan_may_change_while_a_start_is_announced_and_the_new_trunk_begins
     assert len(set().union(*held)) > 6
     assert len(set(first)) == 1 and all(first)
     assert {each.status for each in decisions} == {"complete"}
+
+
+def test_an_aggregator_that_reboots_after_its_briefing_begins_with_that_plan(tmp_path, firmware):
+    played(site := deck(tmp_path, 45))
+    current, plans = firmware[SENSORS].shifts.ledger.current, []
+    node = next(n for n, each in current.routes.items() if each.cluster and not routes_of(site)[n].children)
+    events = power(site, [node], current.start - 5, 0, "off") + power(
+        site, [node], current.start - 5, 9, "on"
+    )
+
+    def note(decision):
+        plans.extend(each.question for each in firmware[SENSORS].collector.standing)
+        if decision.round < current.start:
+            plans.clear()
+
+    played(site, *events, rounds=current.start + 1, on_decision=note)
+    assert firmware[node].held.route.schedule == current.name and len(set(plans)) == 1

@@ -26,7 +26,8 @@ def on_its_measured_schedule(site, firmware, rounds, seed=1):
             ledger = gateway.shifts.ledger
             ledger.coming.start, ledger.owed, ledger.owed_fallback = 9, set(), set()
             for node in range(SENSORS):
-                held, firmware[node]._next_plan = firmware[node].held, gateway._plan
+                held = firmware[node].held
+                held.briefing = gateway._plan
                 held.coming, held.fallback = (
                     replace(ledger.coming.routes[node], start=9),
                     ledger.fallbacks[node],

@@ -102,19 +102,25 @@ def after_an_aggregators_death(site, routes, number=42):
 
 @pytest.fixture(scope="module")
 def new_plan(site):
-    """The last round before 60 that brings one, and its routes."""
-    seen = watched(site, lambda each: (each._plan.name[1], each.shifts.ledger.current.routes), rounds=60)[1]
-    return seen[seen[-1][0]]
+    """The last round before 60 that brings the trunk one, its routes, and the plan's name."""
+
+    def look(gateway):
+        return {each.question for each in gateway.collector.standing}, gateway.shifts.ledger.current.routes
+
+    seen = watched(site, look, rounds=60)[1]
+    (name,) = seen[-1][0]
+    number = max(at for at, (held, _) in enumerate(seen) if held != {name})
+    return number, seen[number][1], name
 
 
 def test_a_new_plan_is_not_sent_again_once_the_aggregator_that_lacks_it_is_seen_to_be_dead(site, new_plan):
-    number, routes = new_plan
+    number, routes, name = new_plan
     sent, _ = after_an_aggregators_death(site, routes, number + 1)
-    assert [name[1] for name in sent].count(number) <= 1
+    assert sent.count(name) <= 1
 
 
 def test_an_aggregator_that_was_off_when_a_plan_came_is_covered_and_holds_it_once_it_is_back(site, new_plan):
-    number, routes = new_plan
+    number, routes, _ = new_plan
     away = [far_aggregator(routes)]
     events = power(site, away, number, 14, "off") + power(site, away, number + 3, 0, "on")
 
