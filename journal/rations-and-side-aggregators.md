@@ -41,6 +41,13 @@ On paper, on the arm of seed 7202. Each row adds to those above it. A *poor* sea
 - **A parent's receipt stands for its leaves.** That took a delivery's receipts from about 9,000 µC a trunk node to 1,700.
 - **The gateway's neighbours start at one level.** Each was expected to pay 300 more than a leaf, so those with dear readings were never used. On paper `steady`'s worst fell from 717 to 644, of which 24 is a cheaper delivery.
 
+## A frozen plan made each schedule dear
+With more schedules, the escorts' idle listening doubled, from 91 µC to 202. The standing plan was frozen for the 12 rounds of a notice, so that the new trunk would be *briefed* with the right one.
+On `traffic` a plan is outdated about that often. Most notices then took seven calls, the gateway took its mesh for one that needs calls, and it sent every escort more watches for the rest of the shift.
+
+Now only the briefing is frozen. The old trunk follows the stations, and the new one begins with a plan that may cost one call. Tracing that showed two more faults. A briefing was lost in a reboot, though it had been confirmed.
+And a relay that was at work in its receiver's cell in every round never tried, so it never reported the hop, and the gateway kept to that way.
+
 ## What failed
 | tried on paper | outcome |
 |---|---|
