@@ -1,11 +1,14 @@
 """What detours cost their escorts, that each hop has them, and what else fades change in a schedule."""
 
+from contextlib import suppress
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from harness.sites import random_site
 from oddspan.mesh.mac import detours, frames
+from oddspan.mesh.mac.hopping import beats_of
 from oddspan.mesh.mac.link import Link, Message
 from oddspan.mesh.planner import escorts, schedule
 from oddspan.mesh.planner.clusters import Forest
@@ -83,6 +86,39 @@ def task_of(graph, node, route):
     link.enter(graph.timetable.backups.stop)
     detours.open_round(link, route)
     return link, link.tasks[0]
+
+
+def test_an_escort_that_has_served_can_be_woken_at_any_time_of_the_next_round_only(graph):
+    route, step = Route(watches=(700,)), detours.watch_step(graph.timetable)
+    link, task = task_of(graph, 5, route)
+    task.take(Message(4, frames.DETOUR, detours.Envelope(4, (6,), frames.CARGO, b"report").encode(5)))
+    for number, watches in (9, range(700, graph.timetable.last_call, step)), (10, [700]):
+        link.enter(number * graph.timetable.round_slots)
+        detours.open_round(link, route)
+        assert list(link.tasks[0].cells) == list(watches)
+
+
+def test_an_escort_gives_a_wake_up_once_it_would_itself_be_asleep(graph):
+    link, task = task_of(graph, 5, Route())
+    task.take(Message(4, frames.DETOUR, detours.Envelope(4, (6,), 0, b"\0").encode(5)))
+    assert link.now <= task.outgoing[0].slots[-1] <= task.cells[-1] + detours.watch_step(graph.timetable)
+
+
+def test_a_hop_that_was_silent_through_one_message_gets_few_tries_at_the_next(graph):
+    def frames_sent(is_alive):
+        link.enter(link.base + graph.timetable.round_slots)
+        beats = beats_of(6, graph.timetable.beat, 0, 200)
+        sending, sent = link.send(detours.Guarded(link, 6, frames.CALL, b"call", beats)), []
+        with suppress(StopIteration):
+            while True:
+                sent.append(sending.send(is_alive if sent else None))
+        return len(sent)
+
+    link = Link(5, graph.timetable)
+    link.keep_frequencies([6])
+    assert frames_sent(True) == 1
+    first, second = frames_sent(False), frames_sent(False)
+    assert second < first / 2
 
 
 def test_a_copy_meets_a_receiver_that_awaits_nothing_more_and_has_only_been_woken(graph):

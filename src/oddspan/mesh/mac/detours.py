@@ -245,6 +245,9 @@ class Envelopes:
         self._watches = [each for each in route.watches if each < link.end]
         self._needed = 0 if route.backup.fading and not link.bulky else link.timetable.last_call
         """Until then the round's calls will likely need a way that has served. A fade is over sooner."""
+        if 0 < self._needed <= link.woken:  # It served in the last round, and will likely do so again.
+            steps = (each for watch in self._watches for each in _watches(link, watch, watch))
+            self._watches = sorted({*self._watches, *(each for each in steps if each < self._needed)})
 
     @property
     def cells(self) -> Sequence[int]:
@@ -303,8 +306,8 @@ class Envelopes:
 
 
 def open_round(link: Link, route: Route) -> None:
+    link.tasks += (Envelopes(link, route),)
     link.detours, link.woken, link.reached = route.detours, 0, {}
     link.fading = route.backup.fading or route.schedule[1] < 0
     role = route.role
     link.keep_frequencies((role.parent, *(node for node, _ in role.children)) if role else ())
-    link.tasks += (Envelopes(link, route),)
