@@ -340,6 +340,8 @@ class Sensor:
             self._open_downlink()
         cells = self._fallback_cells(route.sweeps)  # On the trunk it keeps them only while it lacks a child.
         delivered = role is None or (yield from carrier.relay.standing_pass(role, cells))
+        if role and (carrier.relay.absent or carrier.relay.feeders.has_strays):
+            self._sweeper.alert()  # A dead aggregator's cluster may be on its way.
         if role:
             yield from carrier.relay.await_early_call(role, self._fallback_cells(self._sweeper.sweeps(route)))
         if role and delivered:

@@ -47,6 +47,10 @@ class Feeders:
         gap = self._gaps.setdefault(sender, max(self._gaps.values(), default=0) + self._untimed)
         return [each._replace(height=each.height + gap) for each in reports]
 
+    @property
+    def has_strays(self) -> bool:
+        return bool(self._strays)
+
     def leave_the_silent(self) -> None:
         """They may now report to a deputy, whose calls they would miss for this one's."""
         self._planned = ()
