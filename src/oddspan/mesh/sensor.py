@@ -13,7 +13,7 @@ from oddspan.mesh.collect.cargo import Cargo, Notes, Topic
 from oddspan.mesh.collect.carrier import Carrier
 from oddspan.mesh.collect.child import CellReceipt
 from oddspan.mesh.collect.fallback import Sweeper
-from oddspan.mesh.collect.lifelines import LifelineSearch
+from oddspan.mesh.collect.lifelines import contacts_to_try
 from oddspan.mesh.collect.reports import FIRST_PLAN, UNASKED, Question
 from oddspan.mesh.collect.seats import Seats
 from oddspan.mesh.collect.trunk import call_due
@@ -112,7 +112,6 @@ class Sensor:
         "_recorder",
         "_report_round",
         "_roll_call",
-        "_search",
         "_seats",
         "_sweeper",
         "_uncalled",
@@ -165,9 +164,8 @@ class Sensor:
         self._invites: list[tuple[int, Invite]] = []
         """Each with the round in which it came."""
         self._helper: Neighbour | None = None
-        """The sender of the last beacon: one more way, until its route works again. It is never
-        one whose own way leads through this sensor."""
-        self._search = LifelineSearch(flash.contacts)
+        """One more way, until its route works again: a lifeline, or the sender of the last beacon unless
+        that one's own way leads through this sensor."""
         self._waking, self._waking_error = -1, 0
         """The last round in which it sends a wake-up, and for what clocks: others lost theirs when it did."""
         self._bypassing = 0
@@ -293,7 +291,6 @@ class Sensor:
             child.summons = 0
         if receipt is CellReceipt.CONFIRMED and child is self._seats.planned:
             self._helper = None
-            self._search.end()
         if (route.families or route.role) and state is SensorState.ATTACHED:
             self._call_roll()
         return receipt
@@ -346,14 +343,11 @@ class Sensor:
             yield from carrier.relay.await_early_call(role, self._fallback_cells(self._sweeper.sweeps(route)))
         if role and delivered:
             self._helper = None
-            self._search.end()
         # The top of a trunk that has lost its gateway must pass that on while the rest still listen.
         is_top = role is not None and role.lead == role.gap
         forsaken = is_top and not delivered and self._uncalled >= _SILENT_GATEWAY_ROUNDS
         if not carrier.relay.is_called:
             taken |= yield from self._fall_back(state in TAKING and not forsaken)
-        if taken:
-            self._search.note_takers(carrier.takers, self.held.fallback.ways)
         self._note_bypass(taken)
         if (role or carrier.relay.is_fed) and (outcome := (yield from self._serve_calls(role, forsaken))):
             return self._uncalled_outcome() if outcome is Outcome.NO_CALL and delivered else outcome
@@ -453,7 +447,11 @@ class Sensor:
             if not (messages := (yield from link.receive(self._fallback_cells(opened)))):
                 return False
         ways = [self._helper, *planned] if self._helper else list(planned)
-        ways = self._search.ways(planned) or [way for way in ways if way.node not in self._unheard] or ways
+        is_detached = self.standing.state is SensorState.DETACHED
+        contacts = contacts_to_try(self.held.contacts, link.round) if is_detached else []
+        known = {way.node for way in ways}
+        contacts = [way for way in contacts if way.node not in known]
+        ways = [way for way in (*ways, *contacts) if way.node not in self._unheard] or ways
         if carrier.cargo.reports and (role := self.held.route.role):
             self._sweeper.shun(role.parent)
         if self._seats.planned.silent_rounds and (seat := self.held.route.seat):
@@ -465,11 +463,11 @@ class Sensor:
             self._sweeper.note(messages, rank, [*ways, *spares])
             if self._unpack(messages):
                 return False
-        return (
-            yield from self._sweeper.run(
-                rank, sweeps, ways, carrier.cargo, carrier.hand_over, self._unpack, spares
-            )
+        taken = yield from self._sweeper.run(
+            rank, sweeps, ways, carrier.cargo, carrier.hand_over, self._unpack, spares, bool(contacts)
         )
+        self._helper = next((way for way in contacts if way.node in carrier.takers), self._helper)
+        return taken
 
     def _unpack(self, messages: list[Message]) -> bool:
         """A parcel that goes against the downlink's order comes in the fallback."""
@@ -610,8 +608,6 @@ class Sensor:
                 self._woken = link.round
             self.standing.note(Outcome.BEACON)
             self._seats.planned.silent_rounds = self._uncalled = 0
-        if beacon.invite:
-            self._search.note_invite(beacon.sender)
         has_failed, helper = self._sweeper.has_failed, self._helper
         is_worse = helper and has_failed(beacon.sender) and not has_failed(helper)
         is_below = beacon.sender.node in self._kinds.sensors(self._seats.child.sent_first)

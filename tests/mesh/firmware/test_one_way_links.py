@@ -9,8 +9,6 @@ import pytest
 
 from harness.scenes import event, played, unreached
 from harness.sites import random_readings, write_site
-from oddspan.mesh.collect.lifelines import LifelineSearch, pack_contacts
-from oddspan.mesh.routes import Neighbour
 
 
 def grid(folder, columns, rows, gateway, rounds):
@@ -34,9 +32,11 @@ def test_neighbours_that_no_longer_hear_their_gateway_stop_dropping_out(tmp_path
 @pytest.mark.parametrize("lasts", [True, False])
 def test_one_dead_link_of_the_gateway_ends_one_shift_if_it_lasts(tmp_path, firmware, action, lasts):
     site, _ = grid(tmp_path, 12, 5, (45, 25), 170)
-    events = [event(site, 40, 3, action, 60, 22, 1), event(site, 52, 3, action, 60, 22, int(lasts))]
+    played(site, rounds=40)
+    child = min(node for node in range(60) if firmware[node].held.route.parent == 60)
+    events = [event(site, 40, 3, action, 60, child, 1), event(site, 52, 3, action, 60, child, int(lasts))]
     played(site, *events)
-    assert (firmware[22].held.route.parent != 60) == lasts
+    assert (firmware[child].held.route.parent != 60) == lasts
     assert firmware[60].shifts.latest.name[1] in (range(70, 90) if lasts else range(40))
 
 
@@ -52,20 +52,10 @@ def test_sensors_that_only_one_neighbour_still_hears_are_back_within_an_hour(tmp
     assert not out
 
 
-def test_a_sensor_that_was_invited_in_vain_tries_every_way_and_leaves_a_lifeline_that_fails():
-    contacts, planned = [Neighbour(node, 100 + node) for node in range(20)], [Neighbour(30, 60)]
-    search = LifelineSearch(pack_contacts(contacts))
-
-    def tried():
-        return {way for _ in range(10) for way in search.ways(planned)}
-
-    for sender in contacts[:5]:
-        assert not tried()
-        search.note_invite(sender)
-    assert tried() == {*contacts, *planned}
-    search.note_takers([17], planned)
-    search.note_invite(contacts[8])
-    assert search.ways(planned) == [contacts[17]]
-    assert tried() == {*contacts, *planned}
-    search.note_takers([30], planned)
-    assert not tried()
+@pytest.mark.parametrize("kept", [21, 24, 31, 36, 38, 39])
+def test_a_sensor_that_only_one_neighbour_still_hears_finds_it_within_ten_rounds(tmp_path, kept):
+    site, links = grid(tmp_path, 20, 3, (-10, 10), 60)
+    cut = [(30, a + b - 30) for a, b in links if 30 in (a, b) and kept not in (a, b)]
+    decisions = played(site, *(event(site, 40, 0, "one_way_loss", *ends, 1) for ends in cut)).decisions
+    assert not all(30 in unreached(each) for each in decisions[40:50])
+    assert sum(30 in unreached(each) for each in decisions[50:]) <= 1

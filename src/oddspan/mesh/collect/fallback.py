@@ -170,9 +170,10 @@ class Sweeper:
         hand_over: Callable[[int, int, int], Steps[bool]],
         unpack: Callable[[list[Message]], bool],
         spares: Sequence[Neighbour] = (),
+        searches: bool = False,
     ) -> Steps[bool]:
         """Pass on the cargo and all that comes, unless `unpack` says to stop. Returns whether any was
-        taken."""
+        taken. One that `searches` tries each way as its cell comes."""
         link, failed, taken = self._link, list[Neighbour](), False
         self._dead_ends = {
             node: at for node, at in self._dead_ends.items() if link.round < at + _DEAD_END_ROUNDS
@@ -190,7 +191,9 @@ class Sweeper:
         """The ways to which it has stepped back, by a key of each load, and those whose loads came back."""
         while True:
             chance = None
-            if cargo and (cargo.reports or len(failed) < _MOST_FAILURES + len(cargo.values)):
+            if cargo and searches and not taken:
+                chance = self._soonest(ways, failed)
+            elif cargo and (cargo.reports or len(failed) < _MOST_FAILURES + len(cargo.values)):
                 ended = [*circles, *(way for way in every if way.node in cargo.trail)]
                 stranded = every != ways and self._is_stranded(every[0], failed)
                 if stranded:
@@ -275,6 +278,10 @@ class Sweeper:
         """One failure is enough where it has not heard the gateway either."""
         forgiven = 0 if self.deaf_rounds else _GATEWAY_FAILURES
         return not first.rank and (self._seems_dead(first) or failed.count(first) > forgiven)
+
+    def _soonest(self, ways: list[Neighbour], failed: list[Neighbour]) -> tuple[int, Neighbour] | None:
+        cells = ((self._next_cell(way, 0, False), way) for way in ways if failed.count(way) < CALM_SWEEPS)
+        return min(((slot, way) for slot, way in cells if slot is not None), default=None)
 
     def _choose(
         self,

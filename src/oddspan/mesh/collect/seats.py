@@ -175,7 +175,8 @@ class Seats:
 
     def close(self, planned: Route, cargo: Cargo, taker: int | None, is_sure: bool) -> None:
         """`taker` has taken its own value, and any proposal. It adopts only if it `is_sure` of its seat."""
-        if self.seat and taker is not None:  # It was confirmed, and has come back.
+        is_held = self._link.node in self._kinds.sensors(cargo.values)
+        if self.seat and (taker is not None or is_held):  # It was confirmed, and has come back.
             self._leave(self.seat)
         elif cargo.proposal and taker is not None and taker not in self._kinds.sensors(self.child.sent_first):
             self.seat = Seat(taker, cargo.proposal, 0, cargo.proposal.cells)
