@@ -7,7 +7,8 @@ ranks, so a sweep can carry cargo all the way, and only a step back costs a swee
 Listening follows trouble. A sensor that knows of none listens only in the first two sweeps, which is enough
 for most stray values. One that has had cargo, has failed in the backups, is in a storm or has seen a break in
 the trunk is *alert*, and listens in all that its route has. One that has had much is *busy*, and listens
-several times in every sweep. All ways meet at the gateway's neighbours, so the gateway tells those how much it still lacks.
+several times in every sweep. All ways meet at the gateway's neighbours, so the gateway tells those how
+much it still lacks.
 
 A neighbour of the gateway whose own link fails has few ways that lead on. Its cargo is then *stranded*, and
 goes to whichever of the gateway's other neighbours, its *spares*, listens next. It bears a *trail* of those

@@ -1,8 +1,8 @@
 """A sensor whose ways have all failed searches for a neighbour that takes its cargo.
 
-Invites alone could take hours to show it one, as the neighbours send them in turn, and only if the gateway can
-reach them. So while it is detached it tries its *contacts*, the best neighbours as installed, a few in each
-round. One that works is its *lifeline*: one more way, until its route works again.
+Invites alone could take hours to show it one, as the neighbours send them in turn, and only if the gateway
+can reach them. So while it is detached it tries its *contacts*, the best neighbours as installed, a few in
+each round. One that works is its *lifeline*: one more way, until its route works again.
 """
 
 from typing import Final

@@ -98,7 +98,7 @@ def choose(
         )
         backups[node] = backups[node]._replace(ways=tuple(ways))
     for node in {*np.argsort(-excess, kind="stable")[: graph.size // _THRIFTY_PART].tolist(), *tree}:
-        backups[node] = backups[node]._replace(thrifty=not doubted)
+        backups[node] = backups[node]._replace(thrifty=node in tree or not doubted)
     return backups, IDLE_LISTEN_UC * len(THRIFTY_SWEEPS) * np.array([each.width for each in backups], float)
 
 
