@@ -71,31 +71,26 @@ Those runs include the trunk's changes of the same time.
 When 12 parents of a strip of 500 die one after another, eight runs lose 57 readings of other sensors, against 241 before.
 
 ## What is left
-- **A calm day's life is as it was.** The echo saves a small parent two broadcasts, but it listens for a question and for its own echo. The worst off are aggregators, which have no echo. Their largest idle term is the fallback: 130 µC, and 175 under fades.
+- **A calm day's life is as it was.** The echo saves a small parent two broadcasts, but it listens for a question and for its own echo. The worst off are aggregators, which have no echo. Their largest idle term was the fallback, which [the next change](idle-listening.md) cut.
 - **A parent hails every silent child,** also one whose link has died and that is adopted elsewhere. That is about 0.6 points of `shallow`. Proxies used to hide two thirds of those.
 - **An orphan below an orphan is late twice.** Its values then need the backups. After 11 hubs above a third of a mesh had died, about 44 of 50 orphans were seated in a round, and 120 hand-overs remained.
-- **Only first tries choose their frequencies.** Confirmations, backups and the trunk still hop over all 16.
-- **In rounds too short for a second sweep** the cells are worse than before, as a family is confirmed only once unasked. Such rounds need the second confirmation back.
-- **`shallow` takes 24.2% of raw in a real run of 600 rounds,** against 28.7%, though a quick shift takes 18.5%. The real run has rain, a census and the delivery of routes. I took no ledger of it.
-- **Real runs on calm days lose more readings** on three of four seeds, such as 0.00027 against 0.00016 on `shallow`. I did not trace those.
+- **`shallow` takes 24.2% of raw in a real run of 600 rounds,** against 28.7%, though a quick shift takes 18.5%. The real run has rain, a census and the delivery of routes. [Its ledger](idle-listening.md#where-shallows-bytes-go) came later.
+- **Real runs on calm days lose more readings** on three of four seeds, such as 0.00027 against 0.00016 on `shallow`. A later ledger of 350 rounds lost 0.00003 on one arm of `traffic`: two thirds by values that were dropped on their way, and the rest by sensors that lacked the clock.
 - **The source grows by 470 lines,** although two ways of recovery go.
 
 ## What it did to the fault tests
-Any change to the cells draws all measured schedules anew, and tests that play one seed then change their results both ways. The patch unmarks eight known issues whose tests now pass,
-and moves the marks of others to the seeds that fail. These unmarked tests fail with it. The counts are failures on ten other seeds.
+Any change to the cells draws all measured schedules anew, and tests that play one seed then change their results both ways. Eight known issues passed with it, and these failed.
 
-| test | without, with the patch | what I saw |
-|---|---|---|
-| `test_a_cut_near_the_gateway_of_a_ring_is_got_round_too`, seed 0 | 0, 1 | A lone sensor whose ways are all cut waits 65 rounds for a hail from its own side |
-| `test_a_new_trunks_briefing_goes_round_a_dead_link`, 1 and 3 | 1, 2 | A long call is too slow through a detour |
-| `test_the_far_end_of_a_long_adopted_mesh_is_served_though_it_was_cut_off_during_the_takeover`, 3 | 2, 3 | Six sensors are still out at the end |
-| `test_a_query_breaks_off_a_repair_so_that_one_pass_serves_both` | 10, 0 | The further pass loses a whole mesh. Why all ten fail without the patch is not traced |
-| `test_a_gateway_carries_on_when_an_exchange_takes_the_last_slot_of_a_round`, 3 | 0, 0 | Rounds of a second have one sweep |
-| `test_a_small_bridge_lasts_about_as_long_as_under_packed`, 600 | | 1.029 times the charge of `packed`, where 1.02 is allowed |
-| `test_a_mesh_is_not_judged_by_its_census_and_its_installers_schedule` | | A ratio of 1.68, where 1.5 is allowed. Not traced |
+| test | cause |
+|---|---|
+| `test_a_cut_near_the_gateway_of_a_ring_is_got_round_too` | A lone sensor whose ways were all cut waited for an invite. [It now searches](idle-listening.md#a-sensor-whose-ways-are-all-cut) |
+| `test_a_gateway_carries_on_when_an_exchange_takes_the_last_slot_of_a_round` | Chance: 16 seeds lost 2.95 readings a round before, and 3.0 after. Looking into it showed that [adoption harms short rounds](idle-listening.md#wrong-guesses) |
+| `test_a_small_bridge_lasts_about_as_long_as_under_packed`, 600 | Chance: it plays only the installer's schedule, and three of six seeds exceeded 1.02 before, at up to 1.12 |
+| `test_a_new_trunks_briefing_goes_round_a_dead_link` | A long call was too slow through a detour |
+| The far end of an adopted mesh, the fleet's repair pass, the lossy chain and the trial | Each failed or passed with each later change, and none was traced to the cells |
 
-Most of the mesh's tests ran one line of `gateway.py` earlier, so the marks need one more run. The lossy chain's test of coverage failed there too, while it was still marked.
-The soak's tests pass. The soak on fresh seeds, and the promise check, have not been run to their ends.
+**Orphans can adopt each other in a circle** while their gateway is off, and then never rest. One whose own value is still with it at the round's end now leaves its seat.
+That does not end a circle through two orphans, in which each is left with the other's value. Two of five seeds of the test of rest still had 25 and 104 of 600 sensors awake after 45 rounds.
 
 ## The upgrade
 The old routes do not fit the new timetable, so `FLASH_VERSION` rose. Hosts used to answer that by installing every node afresh, which lost the histories, the learned lines and the spent charge in flash.

@@ -263,7 +263,9 @@ class Mends:
             cluster = self._routes[node].cluster
             if cluster and len(cluster.members - absent.keys()) * _WITNESS_PART >= len(cluster.members) - 1:
                 mourned[node] = self._aggregators.mourned[node] + 1
-        self._aggregators.mourned = mourned
+            else:  # Its members may only have had a bad round.
+                mourned[node] = self._aggregators.mourned[node] // 2
+        self._aggregators.mourned = +mourned
         patience = _MOURNING_ROUNDS if gone * _DYING_PART > len(self._routes) else _PATIENT_ROUNDS
         return sorted(node for node in mourned if mourned[node] >= patience and self._is_settled(node))
 

@@ -22,7 +22,7 @@ class Aggregators:
         self.dormant: Set[int] = frozenset()
         """No report is expected of these, as they were planned for only in case they come back."""
         self.mourned = Counter[int]()
-        """For how many rounds running each has seemed dead: it was missing, and its members were heard."""
+        """For how many rounds each has lately seemed dead: it was missing, and its members were heard."""
 
     def serve(self, routes: dict[int, Route]) -> None:
         """Those of its sensors, from now on. After a handover they are of several schedules."""
