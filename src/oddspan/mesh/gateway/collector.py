@@ -459,18 +459,19 @@ class Collector:
             *(m * (a - b) + b for m, a, b in zip(memories, self.traffic, now, strict=True))
         )
 
-    def patience(self, slots: int) -> int:
+    def patience(self, slots: int, unheard: bool) -> int:
         """For a pass of so many: the time for its retries, and for a detour to be woken and to serve.
 
         Where no escort watches for calls, and none has served the standing pass, no detour could.
-        Whatever has delayed that pass will likely delay both the call and its answers.
+        Whatever has delayed that pass will likely delay the call and its answers too, unless it was the wait
+        for the `unheard`.
         """
         link, timetable = self._link, self._link.timetable
         has_served = self.detoured or 2 * self._lateness > detours.period(timetable)
         is_guarded = has_served or self.traffic.calling or self._routes[link.node].schedule[1] < 0
         asleep = max(0, escorts.late_call(timetable) - link.now)
         detour = (asleep + 2 * detours.period(timetable)) * bool(link.detours and is_guarded)
-        return max(slots // 4, detour) + 2 * self._lateness
+        return max(slots // 4, detour) + 2 * self._lateness * (not unheard)
 
     @property
     def room_bytes(self) -> int:

@@ -384,7 +384,7 @@ class Gateway:
             if dropped:
                 collector.dropped.clear()
             # A silent branch is worth all the time left only in fades and storms. Else it has likely died.
-            patience = collector.patience(slots)
+            patience = collector.patience(slots, unheard)
             may_fade = collector.traffic.fading or link.round < CENSUS_ROUNDS
             may_fade |= not unheard and len(sought) * _MANY_PART > len(self.absences.own)
             if unheard and not self._owes(queries):
