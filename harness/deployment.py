@@ -11,7 +11,17 @@ NEVER_S = 10**9
 
 
 class Deployment:
-    def __init__(self, folder, processes, site, stations="abc", speed=60, settings=None, leave_out_s=NEVER_S):
+    def __init__(
+        self,
+        folder,
+        processes,
+        site,
+        stations="abc",
+        speed=60,
+        settings=None,
+        leave_out_s=NEVER_S,
+        webhook=None,
+    ):
         """`settings` has further lines for some stations' entries in the cluster file, by name.
 
         By default no station is ever left out, so what waits for an absent one does so at any speed.
@@ -21,6 +31,7 @@ class Deployment:
         self._ports, self._settings, self._entries = processes.enter_context(Ports()), settings or {}, {}
         self._head = f'site = "{site.folder}"\nspeed = {speed}\nhosts.addresses = [{self._address()}]\n'
         self._head += f"leave_out_seconds = {leave_out_s}\n" * (leave_out_s is not None)
+        self._head += f'webhook = "{webhook}"\n' * (webhook is not None)
         self.edit(stations)
         self.folder = self._cluster.folder
         self.do("keys")

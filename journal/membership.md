@@ -58,9 +58,54 @@ Raft's own rule, that any majority of the old voters saves the note, is wrong he
 
 A leader waits up to ten minutes for an absent station that may hold better verdicts. That would have undone the gain, as a restart of both survivors always misses rounds.
 Dropping the wait for any station that is left out is wrong too: one that is cut off *with the gateways* is left out after a minute, and holds the only verdicts. So the wait is dropped once the pair has saved
-a round after the note, or an operator has said that the station is gone.
+a round after the note, or an operator has said that the station is gone. Dropping it altogether was a mistake as well: the third may return while the pair is down, and judge alone. The pair then
+formed a moment before its link to the third, and refused those rounds. So 1.5 s of the wait remain.
+
+## A copy behind a slow link
+
+`python -m benchmarks.membership /tmp --trials 0` puts a copy behind 80 ms and 256 kbit/s, with a round a second. One run each, at a load average of 40 to 50.
+The guess was that a copy needs nothing of its own, as it only catches up for ever.
+
+| change | bytes to catch up with a log of 90 KB | worst lag after 100 actions in 8 s | idle |
+|---|---|---|---|
+| None | 451 KB, in 15 s | 11.1 s | 81 kbit/s |
+| Chunks of half a second, longer waits between repeats, two beats a second, no waiting notes | 177 KB, in 8 s | 10.4 s | 34 kbit/s |
+| Also at most five beats a second | 175 KB, in 9 s | 0.4 s | 34 kbit/s |
+
+A station asks again after a second, and passes to the next peer. On a slow link each repeat put another whole chunk in the queue, and the beats behind it made the peers look dead.
+The lag came from beats alone: every action made several, from three stations.
+
+A copy that was off while the stations accepted a loss held more rounds than they, and went on serving them, because only a backup was checked against the accepted losses. A copy is now checked too.
 
 ## What it costs
 
 If one station is cut off for over a minute, and one of the pair dies before it is back, the two that are left now wait for an operator. Before, they went on. Had the first one restarted rather than been cut off, they waited before too.
 The minute is a guess between that case and a second restart within it. It was not tuned.
+
+The log's package grew by about 500 lines, where the aim was next to none. The replacement of a lost disk stays as it was, although `promote` now does its hardest case in one step.
+
+## What the checks covered
+
+`python -m benchmarks.replica_explore` found no violation in these states. In each, one station leads at the beginning, and there is one round. An old disk may be from any moment,
+so from before or after each change. "A pair" means that one station is left out at the beginning.
+
+| further campaigns | changes | faults | states |
+|---|---|---|---|
+| 1 | 2 | an old disk | 1,661,134 |
+| 1 | 2 | an empty disk | 1,076,816 |
+| 1 | 2 | a pair, an old disk | 1,257,997 |
+| 1 | 2 | a pair, an empty disk | 1,083,080 |
+| 0 | 2 | an old disk, a held message | 1,813,386 |
+| 2 | 2 | lost messages only | 159,568 |
+| 1 | 2 | a fourth station, with 37 memberships reached | 3,217,813 |
+| 0 | 1 | a fourth station, an old disk | 775,512 |
+| 1 | 2 | a pair, an operator's word | 718,343 |
+| 0 | 1 | an operator's word, an empty disk | 300,989 |
+| 0 | 1 | an operator's word, an old disk | 229,628 |
+| 1 | 1 | a pair, an operator's word, an old disk | 6,187,317 |
+
+Four stations with two changes and an old disk were given up after ten CPU-minutes and 2.8 GB, with no violation so far. The explorer does not model the claims of two machines under one name,
+a membership that is taken from a peer because its note was damaged, or `promote`, which is beyond the fault bound.
+
+On real processes, `harness.promises.storms one_dead power_cut storm storm one_dead --leave-out 5 --seed 1` threw 55 faults, and broke no promise. A rolling upgrade from 0.4.1 was played with that release itself,
+on two stations and on three. Its station was not left out after 70 s. One that went back to 0.4.1 after it had been left out was refused.

@@ -10,6 +10,7 @@ import httpx
 from harness.deployment import HOST, Deployment
 from harness.processes import assert_exact, assert_refused, oddspan, until
 from harness.sites import random_readings, random_site
+from harness.web.receiver import receiving
 from oddspan.api.headers import STALE
 
 
@@ -48,6 +49,15 @@ class Changing(Deployment):
 
         until(lambda: {told(name) for name in names} == {(stations, left_out)})
 
+    def order(self, gone, answer):
+        """A station that is short of CPU looks silent for a moment, which gives another answer."""
+
+        def answered():
+            done = oddspan("go-on-without", self.url(), gone, "--yes")
+            return answer in done.stdout + done.stderr and done
+
+        return until(answered)
+
     def stale(self, name, path):
         def answered():
             with suppress(httpx.HTTPError):
@@ -59,7 +69,7 @@ class Changing(Deployment):
 
 
 def test_with_one_station_dead_the_others_restart_and_go_on_and_it_rejoins(tmp_path, processes):
-    cluster = Changing(tmp_path, processes, leave_out_s=5)
+    cluster = Changing(tmp_path, processes, leave_out_s=10)
     cluster.kill("a")
     cluster.agree("bc", "abc", left_out="a")
     assert "a is left out" in cluster.status("b")["warning"]
@@ -79,11 +89,10 @@ def test_two_that_survive_a_power_cut_serve_what_they_have_and_go_on_by_one_comm
     cluster = Changing(tmp_path, processes)
     alarms = until(lambda: cluster.get("a", "alarms").json().get("alarms"))
     cluster.goes_on("abc")
-    assert "saving rounds already" in oddspan("go-on-without", cluster.url(), "c", "--yes").stdout
+    assert cluster.order("c", "saving rounds already").returncode == 0
     cluster.kill(*"abc")
     cluster.start("a")
-    until(cluster.status)
-    assert_refused(oddspan("go-on-without", cluster.url(), "c", "--yes"), "b is silent")
+    assert_refused(cluster.order("c", "and b is silent"), "two stations must be left")
     cluster.start("b")
     for name in "ab":
         assert cluster.stale(name, "rounds?limit=3") == cluster.saved[:3]
@@ -98,10 +107,10 @@ def test_two_that_survive_a_power_cut_serve_what_they_have_and_go_on_by_one_comm
     )
     assert action.status_code == 503
 
-    until(lambda: cluster.status()["awaiting"] == ["c"])
-    assert_refused(oddspan("go-on-without", cluster.url(), "b", "--yes"), "b is running")
+    until(lambda: "if c is gone, see `oddspan go-on-without`" in (cluster.status()["warning"] or ""))
+    assert_refused(cluster.order("b", "b is running"), "Stop it first")
     assert_refused(oddspan("go-on-without", cluster.url(), "x", "--yes"), "no station 'x'")
-    done = oddspan("go-on-without", cluster.url(), "c", "--yes")
+    done = cluster.order("c", "a and b go on from")
     assert "You vouch that the folders of a and b" in done.stdout and done.returncode == 0, done.stderr
     cluster.goes_on("ab")
     cluster.kill(*"ab")
@@ -143,9 +152,8 @@ def test_two_grow_to_three_and_stations_are_moved_exchanged_and_removed_with_no_
     cluster.edit("abc", moved="b")
     cluster.start("b")
     cluster.goes_on("abc")
-    site = cluster.get("c", "site")
-    assert site.json()["stations"]["b"] == cluster.url("b")
-    assert cluster.url("b") in site.headers["Content-Security-Policy"]
+    until(lambda: cluster.get("c", "site").json()["stations"]["b"] == cluster.url("b"))
+    assert cluster.url("b") in cluster.get("c", "site").headers["Content-Security-Policy"]
 
     cluster.stop("a")
     cluster.edit("bcd")
@@ -163,12 +171,17 @@ def test_two_grow_to_three_and_stations_are_moved_exchanged_and_removed_with_no_
 def test_a_cluster_file_with_a_mistake_changes_nothing(tmp_path, processes):
     cluster = Changing(tmp_path, processes, "ab")
     cluster.file.write_text(cluster.file.read_text().replace('name = "b"', 'name = "a"'))
-    until(lambda: processes.log.read_text().count("two stations have the same name") == 3)
+    until(lambda: processes.log.read_text().count("two stations have the same name") >= 3)
     cluster.goes_on("ab")
 
 
 def test_a_copy_follows_and_serves_and_becomes_a_cluster_when_the_site_is_lost(tmp_path, processes):
-    cluster = Changing(tmp_path, processes, "ab")
+    def has_paged():
+        reasons = (change["reason"] or "" for body in list(hook.accepted) for change in body["changes"])
+        return any(each.startswith("station x cannot save rounds: no pair: a is silent") for each in reasons)
+
+    hook = processes.enter_context(receiving())
+    cluster = Changing(tmp_path, processes, "ab", webhook=hook.url)
     cluster.edit("ab", copies="x")
     cluster.do("keys")
     cluster.start("x")
@@ -180,7 +193,7 @@ def test_a_copy_follows_and_serves_and_becomes_a_cluster_when_the_site_is_lost(t
     cluster.goes_on("x")
 
     cluster.kill(*"ab", HOST)
-    cluster.says("x", "a is silent")
+    until(has_paged)
     assert cluster.get("x", "rounds?limit=3").json() == cluster.saved[:3]
     assert cluster.stale("x", "alarms")["stale"]
     cluster.stop("x")

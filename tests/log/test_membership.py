@@ -188,6 +188,22 @@ def test_an_order_does_not_vouch_for_a_later_start():
     assert not saves_again(stations, rounds, 10)
 
 
+def test_the_rounds_that_a_left_out_station_judged_alone_are_saved_though_its_links_return_last():
+    stations, rounds = left_out()
+    stations.kill("a", "b")
+    stations.start("c")
+    stations.run(3, rounds)
+    first = rounds.due
+    stations.run(20, rounds)
+    last = rounds.due
+    stations.isolate("c")
+    stations.start("a"), stations.start("b")
+    stations.run(1, rounds)
+    stations.heal()
+    assert settles(stations, rounds)
+    assert {*statuses(stations)[first:last]} == {"complete"}
+
+
 def test_a_poll_of_the_pair_needs_no_answer_but_one_of_the_third_does():
     stations, rounds = saving(leave_out_s=5)
     stations.isolate("c")

@@ -52,7 +52,10 @@ class Election:
         self._heard_whole = False
         """A peer that has not lost data."""
         self._yield_s = math.inf
-        self._now_s = self._led_s = self._alone_s = self._whole_s = now_s
+        self._now_s = self._led_s = self._alone_s = now_s
+        self._whole_s = -math.inf
+        self._regained_s = now_s
+        """When it started, or last gained its first gateway."""
         self._gateways_before = self._most_gateways = 0
         self._dark = False
         """It has lost its last gateway, and another station has had some ever since."""
@@ -80,6 +83,7 @@ class Election:
     def tick(self, now_s: float) -> None:
         if self.gateways > self._gateways_before:
             self.patience.doubt(now_s)
+            self._regained_s = self._regained_s if self._gateways_before else now_s
         elsewhere = not self.gateways and any(each.reach > 0 for each in self._rivals.values())
         self._dark = elsewhere and (self._dark or self._gateways_before > 0)
         self._now_s, self._gateways_before = now_s, self.gateways
@@ -160,9 +164,13 @@ class Election:
 
     @property
     def missed(self) -> list[str]:
-        """The absent that may hold verdicts: not one that is gone, or without which rounds were made."""
+        """The absent that may hold verdicts: not one that is gone, or without which rounds were made.
+
+        Such a one may be back all the same, so it gets a moment to show whenever the gateways return.
+        """
         replica, members = self._replica, self._replica.members
         is_past = members.is_gone or replica.state.saved.rounds > members.rounds
+        is_past &= self._now_s - self._regained_s > SILENCE_S
         return [peer for peer in self.absent if peer not in (replica.gone, is_past and members.left_out)]
 
     @property
