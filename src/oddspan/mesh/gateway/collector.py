@@ -299,7 +299,8 @@ class Collector:
         """
         link, reach, queries = self._link, self._reach(unheard), self.files.on_air(queries)
         branches, span = self.feeders.branches(reach), self._height(unheard)
-        top = link.now + self.pass_slots(sum(map(len, queries)), unheard)
+        carried = [*queries, *(self._unsent.queries if self._unsent else ())]
+        top = link.now + self.pass_slots(sum(map(len, carried)), unheard)
         self.calls, self._number = self.calls + 1, self._number + 1
         self._asking, link.is_asked = self._number, True
         question, only = self._pose(queries, unheard)

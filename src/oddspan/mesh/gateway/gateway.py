@@ -390,7 +390,7 @@ class Gateway:
             if unheard and not self._owes(queries):
                 patience = min(patience, spare - (slots + late_slots) * files.verdict_calls)
             elif not first and (may_fade or spare - patience < slots * 7 // 8):
-                patience = spare
+                patience = collector.deadline - link.now
             yield from collector.ask(
                 wanted,
                 unheard,
