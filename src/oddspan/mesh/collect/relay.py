@@ -489,7 +489,7 @@ class Relay:
             yield from link.run_tasks(sent.receipt_due)
         taken, has_given_way = sent.is_taken, not self._sending
         self._offers.cells, self._sending = (), None
-        if not (taken or self._call or self._asked or has_given_way):
+        if not (taken or self._call or self._asked or has_given_way) and link.has_room(load.size):
             sent.slots = slots if self._is_measured else slots[: 2 * len(sent.slots)]
             self._offers.add(sent)
             self._offered.update(map(_key_of, cargo.reports))
