@@ -167,7 +167,8 @@ class MedianTrial:
             return False
         rounds = self.truth.rounds[block]
         if row.gap.name == "REVISED":
-            has_changed = len({self._gauge(sensor, each) for each in (0, rounds[-1])}) > 1
-            return has_changed and rounds[0] < self.calm + BLOCK
+            is_cut = len({self._gauge(sensor, max(0, each)) for each in (rounds[0] - 1, *rounds)}) > 1
+            has_other_steps = self._gauge(sensor, 0)[1] != self._gauge(sensor, rounds[-1])[1]
+            return is_cut or (has_other_steps and rounds[0] < self.calm + BLOCK)
         was_off = any((sensor, earlier) in self.touched for earlier in range(self.block_of[0], block + 1))
         return row.gap.name == "NO_READING" or (was_off and rounds[0] < self.calm + BLOCK)

@@ -32,14 +32,15 @@ def test_a_run_has_every_block_of_a_file_of_any_interval(tmp_path, interval_s):
         assert row.gap in (MedianGap.NONE, MedianGap.NO_READING)
 
 
-def test_a_new_gauge_leaves_a_gap_until_its_sensor_has_heard_of_it(tmp_path):
+def test_a_new_gauge_costs_one_block_however_late_its_sensor_hears_of_it(tmp_path):
     site, truth = weathered_site(tmp_path, 10, 120, start=START, interval_s=3600)
     edit_site(tmp_path, tmp_path / "revisions" / "42", sensors=with_cells("zero", S3=50))
     away = [*power(site, [10], 41, 20, "off"), *power(site, [10], 52, 0, "on")]
     kept, first = standing(rows_in(play(load_site(tmp_path), events=away).medians)), min(truth.rounds)
     gaps = sorted(key for key, row in kept.items() if row.gap is MedianGap.REVISED)
-    assert gaps == [(3, first + 10 + place) for place in range(len(gaps))]
-    assert 3 <= len(gaps) < 15
+    assert gaps == [(3, first + 10)]
+    for row in kept.values():
+        truth.check(row, 1)
     assert {
         (block > first + 10, row.revision) for (s, block), row in kept.items() if s == 3 and row.value
     } == {

@@ -95,6 +95,7 @@ def test_a_leader_whose_disk_hangs_takes_nothing_away(site, monkeypatch, busy_s,
     )
     known = SimpleNamespace(tend=lambda *_: log, behind=False)
     pair = SimpleNamespace(replica_node=node, revisions=known, subscribers=[], busy_s=busy_s)
+    pair.medians = SimpleNamespace(offer=None)
     cluster = Cluster("", (Station("a", "a:1"), Station("b", "b:1")), gateways=1)
     thread = port_thread.PortThread(cluster, site, pair)
     for now_s in range(6):
@@ -120,6 +121,7 @@ def test_a_leader_that_cannot_read_its_latest_revision_takes_nothing_away(site, 
     )
     known, replies = Revisions(node, site), []
     pair = SimpleNamespace(replica_node=node, revisions=known, subscribers=[], busy_s=0)
+    pair.medians = SimpleNamespace(offer=None)
     cluster = Cluster("", (Station("a", "a:1"), Station("b", "b:1")), gateways=1)
     thread = port_thread.PortThread(cluster, site, pair)
     for now_s in range(6):

@@ -110,7 +110,11 @@ class SiteMedians:
         self._host.cut_batches()
 
     def _add(self, notes: Mapping[int, MedianRun], rank: int) -> None:
-        """A sensor hears of a revision late, so only the host can tell which of its blocks that has cut."""
+        """A sensor hears of a revision late, so only the host can tell which of its blocks that has cut.
+
+        Raw values do not depend on a baseline. So those of later blocks go by that revision whether the
+        sensor has heard of it or not, unless it counts in other steps.
+        """
         begun, made = self._host.begun, revisions_made(self._site, [*notes])
         sensors = np.array([*made], np.int64)
         steps = {sensor: dict[int, float]() for sensor in made}
@@ -124,13 +128,17 @@ class SiteMedians:
         for sensor, revisions in made.items():
             for median, own_rank in _with_skipped(notes[sensor], rank):
                 spanned = revisions[median.version :][: median.letters + 1]
-                if len(spanned) > median.letters and spanned[0] in steps[sensor]:
-                    later = (each for each in regaugings[sensor] if each > spanned[0])
-                    if any(each <= spanned[-1] or begun[each] <= median.block for each in later):
-                        median, own_rank = median._replace(gap=MedianGap.REVISED), 0
-                    self._host.rows.append(
-                        _row(sensor, median, spanned[0], steps[sensor][spanned[0]], own_rank)
-                    )
+                if len(spanned) <= median.letters or not (step := steps[sensor].get(spanned[0])):
+                    continue
+                later = [each for each in regaugings[sensor] if each > spanned[0]]
+                in_force = [each for each in later if begun[each] <= median.block or each <= spanned[-1]]
+                if all(
+                    _LONG_AGO < begun[n] < median.block and steps[sensor].get(n) == step for n in in_force
+                ):
+                    row = _row(sensor, median, max(in_force, default=spanned[0]), step, own_rank)
+                else:
+                    row = _row(sensor, median._replace(gap=MedianGap.REVISED), spanned[0], step, 0)
+                self._host.rows.append(row)
 
 
 def _with_skipped(note: MedianRun, rank: int) -> Iterator[tuple[SensorMedian, int]]:
