@@ -42,6 +42,7 @@ Joining every numbered file to its namesake would have been shorter. But `pier-2
 - Of a JSON key that came twice, only the last value was read. The decoder cannot report that, so the feed counts the colons of the text and of the encoded result.
 - Once the trials checked verdicts of peaks, 2 of about 700 seeds had one that only repeated a rival's verdict.
 - In 1 of about 1,400 seeds, a folder that came back old judged a second record again, among more peers. A rival in a round with late verdicts is now first held against those.
+  That made one seed hang. A rival that waited for its round's saving asked the log at each step, and displaced the answer for the next. It now asks only once it can be judged.
 
 ## What is still open
 

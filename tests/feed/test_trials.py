@@ -76,6 +76,6 @@ def test_a_headless_file_keeps_the_head_of_a_copy_from_before_its_source_was_dec
     Trial(7100437, tmp_path, works=True, setbacks=True, declared=True).play()
 
 
-@pytest.mark.parametrize("seed", [7300013, 7300244, *range(300, 308)])
+@pytest.mark.parametrize("seed", [7300013, 7300244, 7601058, *range(300, 308)])
 def test_each_record_is_read_under_its_own_head_though_the_columns_move(tmp_path, seed):
     Trial(seed, tmp_path, works=seed % 4 > 0, setbacks=seed % 3 > 0, declared=seed % 5 > 1, turns=True).play()

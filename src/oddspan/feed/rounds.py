@@ -178,14 +178,14 @@ class Rounds:
         had_any = False
         for due in list(rivals.due(db, head, now_s - wait_s, size)):
             this, whose = self.cells.load(due.place), np.zeros(self.cells.width, bool)
-            if self.recall.wanted or not self.recall.fill(this, self.intervals.at(due.place).site, True):
-                break
             for cell, (value, label) in due.values.items():
                 this.cells["value"][cell], this.cells["label"][cell], whose[cell[0]] = value, label, True
-            hearings, digest = self.intervals.hearings(this), b""
-            if any((each.own & whose).any() for each in hearings[1:]) and self._is_unsaved(due.place):
-                continue
-            hearings = [each for each in hearings if (each.own & whose).any()]
+            _, *later = self.intervals.hearings(this)
+            if any((each.own & whose).any() for each in later) and self._is_unsaved(due.place):
+                continue  # Asking for it now would displace the answer for the next.
+            if self.recall.wanted or not self.recall.fill(this, self.intervals.at(due.place).site, True):
+                break
+            hearings, digest = [x for x in self.intervals.hearings(this) if (x.own & whose).any()], b""
             for each, decision in zip(hearings, self._verdicts(hearings), strict=True):
                 self._mind_cold(each)
                 steps = np.where(each.own & whose, each.gauging.steps(each.records), np.nan)
