@@ -3,11 +3,13 @@
     python -m benchmarks.year_report FOLDER [--days 365]
 
 The rounds are real decisions, repeated. A tenth of them lack a few sensors, 3 gauges are dead, and one round
-in 10,000 is incomplete. Filing a year's rounds takes about a quarter of an hour.
+in 10,000 is incomplete. Filing a year's rounds takes about 20 minutes. The station then makes its
+`values.sqlite`, and is slow meanwhile.
 """
 
 import argparse
 import random
+import time
 from contextlib import closing
 from itertools import cycle
 from pathlib import Path
@@ -26,6 +28,7 @@ from oddspan.log.record import Identity, LogHead
 from oddspan.log.replica import State
 from oddspan.log.store import Store, Write
 from oddspan.sim.local import play
+from oddspan.web import sensor_values
 
 
 def fill(log, days):
@@ -42,8 +45,8 @@ def fill(log, days):
         log.save(structs.replace(decision, round=number, time_ms=time_ms(number), status=status, **lacking))
 
 
-def reports(source, site, out):
-    for _ in range(3):
+def reports(source, site, out, times=3):
+    for _ in range(times):
         with timed(f"the report from {source}"):
             done = command("report", source, "--site", site.folder, "--out", out)
             assert done.returncode == 0, done.stderr
@@ -70,6 +73,11 @@ def main():
             reports(folder, site, Path(scratch, "report.html"))
             cluster.start(0)
             answered(f"{cluster.urls[0]}/api/sensor", name=site.names[0])
+            print("while the station files its values")
+            reports(cluster.urls[0], site, Path(scratch, "report.html"), 1)
+            while time.time() - (folder / sensor_values.FILE).stat().st_mtime < 10:
+                time.sleep(1)
+            print("afterwards")
             reports(cluster.urls[0], site, Path(scratch, "report.html"))
 
 

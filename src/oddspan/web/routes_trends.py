@@ -25,6 +25,7 @@ from oddspan.web.turns import in_turn
 router = APIRouter(prefix="/api")
 
 MOST_VALUES: Final = 2880
+MOST_OUTLINES: Final = 100
 MOST_BESIDE: Final = 4
 
 
@@ -50,12 +51,15 @@ async def outlines(station: Station, after: After = -1, limit: Limit = 100) -> R
     """Stretches of alike rounds that begin after that round, for long reports. Other rounds lie between."""
 
     def page(index: AlarmIndex) -> list[StoredOutline]:
-        return [*islice(index.histories.outlines.after(after, index.histories.folder), min(limit, MAX_PAGE))]
+        return [
+            *islice(index.histories.outlines.after(after, index.histories.folder), min(limit, MOST_OUTLINES))
+        ]
 
     def shown(each: StoredOutline) -> bytes:
         return station.views.outline(each, *saved_entries(station.backend, range(each.last, each.last + 1)))
 
-    return JsonPage([await in_turn(shown, each) for each in await station.ask(page)])
+    found = await station.ask(page)
+    return JsonPage(await in_turn(lambda: [*map(shown, found)]))
 
 
 @router.get("/late/rounds", response_model=list[int])
