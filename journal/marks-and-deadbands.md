@@ -77,7 +77,7 @@ A trial on real stations then paged three acknowledged members of a failed crowd
 The last release had shown another listing than the median, so the taken-over mark was new, and its spell's end paged again. And a fourth member that only the peers had found
 was adopted as if it were still apart, which left the other three without a peer. A judge that is overruled now keeps what it knows of both.
 
-Of 200 seeded logs that 0.4.1 wrote and today's rules carried on, 19 paged again before that, two of them for the first cause. The others had changed after the log's last event,
+Of 200 seeded logs that 0.4.1 wrote and today's rules carried on, 19 paged before that change, and 10 after it. In those, the damage had changed after the log's last event,
 in ways that 0.4.1 lets pass. No note says how far that release had judged without an event, so those still page, and the changelog says so.
 
 ## Crowds and late records
