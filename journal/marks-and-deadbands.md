@@ -34,7 +34,8 @@ The peers alone find the slow gauges and the 39 members that join a crowd, which
 | Mesh, 6,000 sensors | 3.9 to 7.3 | 1.4 to 2.3 | 0.9 to 1.0 |
 
 The first version decoded the values' sensors in Python and sorted them again (down to 3.6 to 4.3 without that), and copied its two tables of
-values twice in each round (2.0 to 2.3 without that too). 2,000 standing outliers take 40 to 80 ms a round, and a checkpoint of 0.5 MB.
+values twice in each round (2.0 to 2.3 without that too). On a quieter machine the feed of 6,000 took 3.5 ms, though. Decoding its values into an array, following only runs of absence, and finding sparse peers without a second sort then saved 3 to 24% in five paired runs,
+which took 2.5 to 4.5 ms. The three were not timed apart. 2,000 standing outliers take 40 to 80 ms a round, and a checkpoint of 0.5 MB.
 
 ## What it costs
 - About half as many pages again, as a move in either direction is news. So is a drift by heat.
@@ -88,7 +89,9 @@ Leaving out uncertain failures too would let a late logger deprive sound twins o
 
 Of 3,500 seeds, seven more failed where the check asked more than the manual says, and it was widened for each kind. A spell that reaches into a crowd had paged there (three seeds).
 A crowd had paged, and was reset, before a member's records came (one). An overload had already raised a page that named a graver one and was still unacknowledged (two).
-The verdicts that proved three readings' growth came only after a reset (one). The last five thousand seeds were drawn after those changes.
+The verdicts that proved three readings' growth came only after a reset (one). 
+Of 2,500 fresh seeds after that, two failed, and both were real. A member's records came after its crowd had been mended, and only a spell that still lasted kept a sensor from being a peer.
+Now any spell does, for the instants in it. In the other seed the crowd's alarms had also been reset by then, which forgets their marks. That stays, and the manual says so.
 
 ## One place
 A live station's watcher had a tracker of its own until the index first told it whom to watch. It now keeps the list that the mesh holds. In lockstep the wall clock would decide when the

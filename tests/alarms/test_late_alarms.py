@@ -368,7 +368,7 @@ def test_growth_after_a_page_that_showed_a_small_distance_rises(tmp_path, seed):
 
 
 @pytest.mark.parametrize(
-    "seed", [9400003, 9400005, 9400031, 9500012, 9500116, 9500182, 9520019, 9520066, 9530092]
+    "seed", [9400003, 9400005, 9400031, 9500012, 9500116, 9500182, 9520019, 9520066, 9530092, 10510110]
 )
 def test_members_that_fail_alike_hide_no_other_in_whatever_order_their_records_come(tmp_path, seed):
     assert LateAlarms(tmp_path, seed, crowded=True).breaches() == []

@@ -204,6 +204,15 @@ class Course(Struct, omit_defaults=True):
         """Whether the spell of its last mark has."""
         return self.last_mark is not None and (self.quiet >= off or not self.marks)
 
+    def marks_at(self, instant: int, off: int) -> list[ListedReading]:
+        """Those of the spell in which that instant lies."""
+        if self.began <= instant and self.quiet < off:
+            return self.marks
+        if not self.listings or instant > self.listings[-1].instant:
+            return []
+        spells = (each for each in self.spells(off) if each[0].instant <= instant <= each[-1].instant)
+        return [each for each in next(spells, []) if each.is_mark]
+
     def spells(self, off: int) -> Iterator[list[ListedReading]]:
         starts = [index for index, each in enumerate(self.listings) if each.quiet >= off or not index]
         return (self.listings[a:b] for a, b in zip(starts, [*starts[1:], None], strict=False))

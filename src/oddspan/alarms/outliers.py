@@ -276,12 +276,10 @@ class OutlierAlarms(Struct, omit_defaults=True):
                 news.unseen.append(case.alarm)
 
     def _has_failed(self, sensor: int, instant: int, site: Site) -> bool:
-        """Whether that instant is in a spell that lasts, and is certain to be serious."""
+        """Whether that instant is in a spell that is certain to be serious, even if that has ended since."""
         course = self.courses.of[sensor]
-        lasts = course.began <= instant and course.quiet < site.alarms.off_rounds and sensor < site.sensors
-        return lasts and any(
-            each.certain and _is_serious(each, course, sensor, site) for each in course.marks
-        )
+        marks = course.marks_at(instant, site.alarms.off_rounds) if sensor < site.sensors else []
+        return any(each.certain and _is_serious(each, course, sensor, site) for each in marks)
 
     def _observe(
         self,
