@@ -32,6 +32,9 @@ The rules were written on paper first. The explorer broke two of them in its fir
 3. **"Change one voter at a time", from Raft, is not needed.** A planted bug that exchanges two at once was not found in 362,487 states. A note is saved by the two that stay, and whoever else meets it resigns,
    so there is no moment with two disjoint pairs. The rule was deleted, and the explorer now tries such exchanges too.
 
+The explorer checks only safety. The seeded simulation found a deadlock in 2 of its first 150 seeds: a note that let the left-out station stand in was proposed, and then a restart ended the operator's word.
+Only one station voted both before and after that note, so nobody could save it, and nobody could drop it either. Such a note now carries the word with it.
+
 Raft's own rule, that any majority of the old voters saves the note, is wrong here: the dropped station may be one of the two, and the new pair then has the log on one disk.
 
 | planted bug | events to the violation |

@@ -287,7 +287,8 @@ class Explorer:
             if len(set(seats)) == 3
             for left_out in sorted({"", *seats})
         )
-        return [
+        gone = [now.leaving_out(replica.gone, is_gone=True)] if replica.gone in now.seats else []
+        return gone + [
             each
             for each in found
             if replica.name in each.voters

@@ -78,6 +78,10 @@ def test_with_one_station_dead_the_others_restart_and_go_on_and_it_rejoins(tmp_p
         cluster.kill(*names)
         cluster.start(*names)
     cluster.goes_on("bc")
+    cluster.lose("c")
+    until(lambda: "No saved round is lost" in cluster.command("replace-station", "c", "--wait", 4).stdout)
+    cluster.start("c")
+    cluster.goes_on("bc")
     cluster.start("a")
     cluster.agree("abc", "abc")
     cluster.goes_on("abc")
@@ -172,6 +176,9 @@ def test_a_cluster_file_with_a_mistake_changes_nothing(tmp_path, processes):
     cluster = Changing(tmp_path, processes, "ab")
     cluster.file.write_text(cluster.file.read_text().replace('name = "b"', 'name = "a"'))
     until(lambda: processes.log.read_text().count("two stations have the same name") >= 3)
+    cluster.edit("ac")
+    until(lambda: processes.log.read_text().count("must keep two of the voters a, b") >= 2)
+    cluster.edit("ab")
     cluster.goes_on("ab")
 
 

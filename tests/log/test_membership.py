@@ -10,7 +10,7 @@ from harness.log.replacements import lose
 from harness.log.stations import Stations, Weather, settles, statuses
 from harness.log.workload import Rounds, exact
 from oddspan.errors import UserError
-from oddspan.log.membership import MEMBERSHIP
+from oddspan.log.membership import MEMBERSHIP, last_membership
 from oddspan.log.messages import Fetch
 from oddspan.log.node import ReplicaNode
 from oddspan.log.seating import LEAVE_OUT_S
@@ -175,6 +175,24 @@ def test_an_order_that_could_not_help_is_refused(fault, gone, cause):
     stations.run(6, rounds)
     with pytest.raises(UserError, match=cause):
         order(stations, "a", gone)
+
+
+def test_a_note_that_an_order_has_begun_is_saved_though_the_order_ends_with_a_power_cut():
+    stations, rounds = left_out()
+    stations.kill("b")
+    stations.start("c")
+    stations.run(5, rounds)
+    order(stations, "a", "b")
+    stations.lost.add("b")
+    disk = stations.machines["a"].disk
+
+    def is_proposed():
+        return disk.synced.state.proposal and last_membership(disk.synced.state.proposal.records)
+
+    assert stations.run_until(is_proposed, 5) is not None
+    stations.kill(*"abc")
+    stations.heal()
+    assert settles(stations, rounds)
 
 
 def test_an_order_does_not_vouch_for_a_later_start():

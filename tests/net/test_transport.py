@@ -111,6 +111,36 @@ def test_a_peer_that_is_always_refused_dials_ever_slower_and_is_logged_once(clus
     play(scenario)
 
 
+def test_processes_whose_files_list_other_stations_work_together(cluster):
+    async def scenario(start):
+        station = await start(cluster, "a")
+        await start(
+            structs.replace(cluster, stations=(*cluster.stations, Station("c", "h:1"))), "host-0", "a"
+        )
+        await until(lambda: station.endpoint.is_up("host-0"))
+
+    play(scenario)
+
+
+def test_a_peer_of_protocol_2_is_greeted_with_the_digest_that_it_expects(cluster, monkeypatch):
+    cluster = structs.replace(cluster, hosts=Hosts(()), gateways=1)
+    digest = bytes.fromhex("acde6cabdd52dae1705be0d5534fb26bcefe2fce9631b52da7db32e6f19d121d")
+    greeting = b"oddspan:\0\2" + digest + bytes(8)
+    with monkeypatch.context() as patch:
+        patch.setattr("ssl.SSLContext.set_alpn_protocols", lambda *_: None)
+        context = tls_context(Path(cluster.keys), "b", server=False)
+
+    async def scenario(start):
+        station = await start(cluster, "a", site=3000)
+        reader, writer = await asyncio.open_connection(*cluster.addresses["a"], ssl=context)
+        writer.write(len(greeting).to_bytes(4) + greeting)
+        assert digest in await reader.readexactly(4 + len(greeting))
+        await until(lambda: ("b", "up") in station.events)
+        writer.transport.abort()
+
+    play(scenario)
+
+
 def test_two_programs_under_one_name_are_a_trouble_until_one_ends(cluster):
     async def scenario(start):
         station = await start(cluster, "a")

@@ -23,7 +23,8 @@ alike.
    rule 5 has not restored the promises that were made to it.
 9. In rule 5, the voters of a membership that is only proposed count too, as it may have been saved.
 10. Until the next membership, a `Waiver` makes one station count as having answered that it has lost data. It
-    has no vote, and a station that was left out votes in its place.
+    has no vote, and a station that was left out votes in its place. The membership that says so is saved by
+    its own two voters, even if the waiver has ended since it was proposed.
 
 "In answer to" is an echo: a report repeats the last `Stamp` heard from its receiver, and a stamp changes with
 every start and every term.
@@ -130,7 +131,8 @@ class Replica:
     @property
     def voters(self) -> frozenset[str]:
         """Any two of these can save what it holds."""
-        return self._voters_of(self.members) & self._voters_of(self.next_members)
+        before, after = self.members, self.next_members
+        return self._voters_of(after if after.is_gone else before) & self._voters_of(after)
 
     def report(self, peer: str) -> ReplicaReport:
         return ReplicaReport(self.state, self.role, self.start, self.echoes.get(peer))
@@ -176,7 +178,7 @@ class Replica:
             self._catch_up()
 
     def campaign(self) -> None:
-        if self.role is Role.FOLLOWER and self.name in self._voters_of(self.members):
+        if self.role is Role.FOLLOWER and self._may_elect(self.name):
             self._change(term=(self.state.term // FIRST_TERM + 1) * FIRST_TERM + self.members.seat(self.name))
             self.role = Role.CANDIDATE
 
@@ -242,6 +244,9 @@ class Replica:
             return members.voters
         return (members.voters | ({self.waiver.recalled} & {*members.stations})) - {self.gone}
 
+    def _may_elect(self, *names: str) -> bool:
+        return {*names} <= self._voters_of(self.members) or {*names} <= self.voters
+
     def _answers_this_start(self, report: ReplicaReport) -> bool:
         return report.echo is not None and report.echo.start == self.start
 
@@ -257,8 +262,11 @@ class Replica:
         self.role = Role.FOLLOWER
 
     def _take_promise(self, peer: str, report: ReplicaReport) -> None:
-        both_vote = {self.name, peer} <= self._voters_of(self.members)
-        if both_vote and self._answers_this_campaign(report) and self._has_saved(report.state):
+        if (
+            self._may_elect(self.name, peer)
+            and self._answers_this_campaign(report)
+            and self._has_saved(report.state)
+        ):
             inherited = self._newest_proposal(report.state)
             self._change(proposal=inherited and structs.replace(inherited, term=self.state.term))
             self.role = Role.LEADER

@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from contextlib import suppress
 from pathlib import Path
 from typing import Final
@@ -17,9 +17,12 @@ log = logging.getLogger(__name__)
 READ_S: Final = 1.0
 
 
-async def edits(cluster: Cluster) -> AsyncIterator[Cluster]:
-    """The cluster after each edit. A file counts once it reads the same twice, as half of one may parse."""
-    path, last, taken = Path(cluster.file), None, None
+async def edits(cluster: Cluster, take: Callable[[Cluster], None]) -> AsyncIterator[Cluster]:
+    """The cluster after each edit. An edit for which `take` raises UserError is tried again and again.
+
+    A file counts once it reads the same twice, as half of one may parse.
+    """
+    path, last, taken, complaint = Path(cluster.file), None, None, None
     while cluster.file and not cluster.lockstep:
         await asyncio.sleep(READ_S)
         before, last = last, None
@@ -27,12 +30,12 @@ async def edits(cluster: Cluster) -> AsyncIterator[Cluster]:
             last = await asyncio.to_thread(path.read_bytes)
         if last is None or last != before or last == taken:
             continue
-        taken = last
         try:
             found = await asyncio.to_thread(load_cluster, path, text=last)
+            take(edited := structs.replace(cluster, stations=found.stations, copies=found.copies))
         except UserError as error:
-            log.error("%s; this process goes on with the stations that it knows", error)
-            continue
-        if (found.stations, found.copies) != (cluster.stations, cluster.copies):
-            cluster = structs.replace(cluster, stations=found.stations, copies=found.copies)
-            yield cluster
+            if complaint != (complaint := str(error)):
+                log.error("%s; this process goes on with the stations that it knows", error)
+        else:
+            taken, complaint = last, None
+            yield edited

@@ -19,6 +19,7 @@ from pathlib import Path
 from typing import Any, Final
 
 from oddspan.api.holdings import Borrowing, Lending
+from oddspan.errors import UserError
 from oddspan.log.messages import ClockSample
 from oddspan.net.config import Address, Cluster, Role
 from oddspan.net.transport import Endpoint, Handler, is_crowded
@@ -78,6 +79,10 @@ async def _serve(cluster: Cluster, name: str, folder: Path, listen: Address | No
     clocks, deposit_exchange = PeerClocks(others), DepositExchange(others)
 
     def follow(edited: Cluster) -> None:
+        status = pair.replica_node.status
+        if status.pair and status.members and len(status.members.voters & {*edited.station_names}) < 2:
+            voters = ", ".join(sorted(status.members.voters))
+            raise UserError(f"{edited.file} must keep two of the voters {voters} until a new one serves")
         pair.replica_node.set_stations(edited.station_names, edited.copy_names)
         others[:] = [each for each in edited.station_names if each != name]
         urls.clear()
