@@ -35,6 +35,7 @@ CASES = [
     (Bounds(led=True, campaigns=0, changes=1, waivers=1, wipes=1), True),
     (Bounds(led=True, campaigns=0, changes=1, waivers=1, rollbacks=1), True),
     (Bounds(led=True, campaigns=1, changes=1, waivers=1, rollbacks=1, first=PAIR), True),
+    (Bounds(led=True, campaigns=2, changes=1, waivers=1, first=PAIR), True),
 ]
 
 

@@ -2,14 +2,16 @@
 
 Three stations are promised to bear one fault: one that is down, cut off, wrong about the time, or back on an old or empty disk. These cases were looked at again, and left.
 
-## Nothing is saved if one station restarts while another is down
+## Nothing is saved if one station restarts just after another went down
+
+This held for as long as the other was down, until [membership](membership.md) cut it to the first minute.
 
 A station that starts cannot tell whether its folder is the one that it left, or an older copy. Suppose that a and b saved a round, a is down, and b starts on a copy from before it.
 If b and c formed a pair, they would save another round under that number, and a confirmed one would be lost. From inside, that is the same as a plain restart. So a start
 hears from both others before it votes.
 
 Trusting the folder would give up the promise about old disks to gain availability in a double fault. Meanwhile verdicts are kept as pending and their alarms are paged, so
-the wait costs no reading and no page. An operator who knows more can end it with `replace-station`.
+the wait costs no reading and no page. An operator who knows more can end it with `go-on-without` or `replace-station`.
 
 Likewise, rounds stay pending for up to 10 minutes if gateways fail along with a station. That station may hold verdicts for them, and a refusal that is saved can never be replaced.
 

@@ -102,10 +102,11 @@ so from before or after each change. "A pair" means that one station is left out
 | 2 | 2 | lost messages only | 159,568 |
 | 1 | 2 | a fourth station, with 37 memberships reached | 3,217,813 |
 | 0 | 1 | a fourth station, an old disk | 775,512 |
-| 1 | 2 | a pair, an operator's word | 718,343 |
-| 0 | 1 | an operator's word, an empty disk | 300,989 |
-| 0 | 1 | an operator's word, an old disk | 229,628 |
-| 1 | 1 | a pair, an operator's word, an old disk | 6,187,317 |
+| 1 | 2 | a pair, an operator's word | 879,854 |
+| 0 | 1 | an operator's word, an empty disk | 333,717 |
+| 0 | 1 | an operator's word, an old disk | 270,860 |
+| 1 | 1 | a pair, an operator's word, an old disk | 7,300,284 |
+| 2 | 1 | a pair, an operator's word | 1,634,578 |
 
 Four stations with two changes and an old disk were given up after ten CPU-minutes and 2.8 GB, with no violation so far. The explorer does not model the claims of two machines under one name,
 a membership that is taken from a peer because its note was damaged, or `promote`, which is beyond the fault bound.
