@@ -90,7 +90,8 @@ Any change to the cells draws all measured schedules anew, and tests that play o
 | The far end of an adopted mesh, the fleet's repair pass, the lossy chain and the trial | Each failed or passed with each later change, and none was traced to the cells |
 
 **Orphans can adopt each other in a circle** while their gateway is off, and then never rest. One whose own value is still with it at the round's end now leaves its seat.
-That does not end a circle through two orphans, in which each is left with the other's value. Two of five seeds of the test of rest still had 25 and 104 of 600 sensors awake after 45 rounds.
+That does not end a circle through two orphans, in which each is left with the other's value. A branch rests once its own old complaint comes round to it, but an adopted sensor passed that on in its cell without looking.
+It now looks. Six of eight seeds of the test of rest are then quiet within 40 rounds. In the other two, 22 and 96 of 600 sensors were still awake after 45, since their complaints had stuck in sensors that rested.
 
 ## The upgrade
 The old routes do not fit the new timetable, so `FLASH_VERSION` rose. Hosts used to answer that by installing every node afresh, which lost the histories, the learned lines and the spent charge in flash.

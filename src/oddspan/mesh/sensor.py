@@ -301,6 +301,7 @@ class Sensor:
         has_duties = route.role or route.watches or (ways and not ways[0].rank)
         is_busy = cargo or link.in_census or self._waking >= link.round or not self._forwarder.is_idle
         is_alert = self._sweeper.is_busy or (route.backup.thrifty and self._seats.parent.lacks)
+        is_alert |= link.node in cargo.complainers
         return self.standing.state is SensorState.ATTACHED and not (has_duties or is_busy or is_alert)
 
     def _plan_doze(self) -> list[int]:
@@ -351,10 +352,10 @@ class Sensor:
         self._note_bypass(taken)
         if (role or carrier.relay.is_fed) and (outcome := (yield from self._serve_calls(role, forsaken))):
             return self._uncalled_outcome() if outcome is Outcome.NO_CALL and delivered else outcome
+        if self._is_cut_off(cargo) or self._misses_its_gateway(cargo):
+            return Outcome.TOLD_TO_REST
         if not cargo.values:
             return Outcome.REACHED
-        if self._misses_its_gateway(cargo):
-            return Outcome.TOLD_TO_REST
         return Outcome.STUCK if taken or receipt is CellReceipt.CONFIRMED else Outcome.MISSED
 
     def _note_bypass(self, taken: bool) -> None:
@@ -389,7 +390,7 @@ class Sensor:
         Notes are kept until they are handed on. So one of its own that is still about has found no way out.
         """
         is_old = self.link.round >= self._complained + _CIRCLING_ROUNDS
-        is_about = (Topic.TROUBLE, self.link.node) in cargo.notes
+        is_about = (Topic.TROUBLE, self.link.node) in cargo.notes or self.link.node in cargo.complainers
         return is_old and is_about and self._seats.planned.silent_rounds >= _CUT_OFF_ROUNDS
 
     def _misses_its_gateway(self, cargo: Cargo) -> bool:

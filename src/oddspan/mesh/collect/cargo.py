@@ -54,7 +54,18 @@ Notes = dict[tuple[int, int], bytes]
 
 
 class Cargo:
-    __slots__ = ("call", "eager", "more", "notes", "proposal", "proposals", "reports", "trail", "values")
+    __slots__ = (
+        "call",
+        "complainers",
+        "eager",
+        "more",
+        "notes",
+        "proposal",
+        "proposals",
+        "reports",
+        "trail",
+        "values",
+    )
 
     def __init__(self, held: Values, notes: Notes, reports: list[Report]) -> None:
         self.values, self.notes, self.reports = held, notes, reports
@@ -68,6 +79,8 @@ class Cargo:
         """An orphan's, as in seats.py. It goes one hop, with its own value."""
         self.proposals = _NO_PROPOSALS
         """Those that have come, by sender."""
+        self.complainers = NO_TRAIL
+        """The sensors whose notes of trouble have come in this round, though they may have gone on."""
         self.trail = NO_TRAIL
         """In the fallback: the sensors at which it was stranded."""
 
@@ -125,6 +138,7 @@ class Cargo:
         """A report that it already holds is left out, unless it keeps `copies`."""
         self.values.update(other.values)
         self.notes.update(other.notes)
+        self.complainers |= {node for topic, node in other.notes if topic == Topic.TROUBLE}
         self.trail |= other.trail
         if other.proposals:
             self.proposals = {**self.proposals, **other.proposals}
