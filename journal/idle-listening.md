@@ -1,7 +1,7 @@
 # Listening for strays only when there is trouble
 
 Figures are single *quick* runs, as in [the entry on the cells](mesh-cells.md): one arm of about 3,200 sensors, eight or nine free schedules of 16 rounds, and no check of verdicts.
-Charges are µC a round for the 20 worst. About 50 µC of their sum is noise, but a single term is good to about 5. [Whole runs](#whole-runs) are at the end.
+Charges are µC a round for the 20 worst. About 50 µC of their sum is noise, but a single term is good to about 5.
 
 ## The problem
 Every sensor listened in three sweeps of the backups and in six of the fallback, or eight under fades. That was 193 of the 899 µC of the 20 worst on `traffic`, and 234 of 1,103 on `fades`.
