@@ -30,8 +30,8 @@ _BAND: Final = 0b1111
 """Interference and notches take neighbouring frequencies, as one channel of Wi-Fi takes four."""
 _BAD_BAND_PROBES: Final = 3
 """So many that are lost in one band, and more than in all others, are seldom chance."""
-_HOPPING_PART: Final = 0.25
-"""Of a link's frames. The others keep to frequencies that work, and so a bad band costs only this part."""
+_HOPPING_PART: Final = 0.5
+"""A bad band costs a link this part of its loss. First tries avoid it, but retries and backups do not."""
 
 
 class Probing:

@@ -115,7 +115,7 @@ def test_a_trunks_hop_wastes_frames_only_in_the_round_of_a_reboot_or_of_new_bad_
 
 @pytest.mark.parametrize(
     ("lost", "counted"),
-    [([], 0), ([5, 6], 2), ([5, 6, 7, 8], 1), ([0, 5, 6, 7, 8], 2), ([0, 4, 8, 12], 4), (range(16), 16)],
+    [([], 0), ([5, 6], 2), ([5, 6, 7, 8], 2), ([0, 5, 6, 7, 8], 3), ([0, 4, 8, 12], 4), (range(16), 16)],
 )
 def test_a_census_discounts_only_a_band_of_bad_frequencies(lost, counted):
     assert probes_lost(0xFFFF, 0xFFFF - sum(1 << each for each in lost)) == counted
