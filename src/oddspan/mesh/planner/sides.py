@@ -2,6 +2,7 @@
 
 Where few sensors have long links that are good, those carry the trunk in many shifts. A cluster costs such a
 sensor more than one further child on the trunk does, and a lesser sensor can take it.
+Not so where links fade: a hop then costs its parent as much as a cluster, and needs many watches besides.
 journal/rations-and-side-aggregators.md has the gain.
 """
 
@@ -31,7 +32,7 @@ def sprout(
     sizes = trunk.nearest_sizes(graph, parents, tries)
     sending_uc, taking_uc = trunk.hop_uc(np.full(1, float(_SIDE_SENSORS)), traffic)
     costs = prices[tails] * trunk.rise(sending_uc + VALUE_UC * _SIDE_SENSORS)
-    costs += prices[heads] * trunk.rise(taking_uc) + trunk.risk_price(tries, traffic.fading)
+    costs += prices[heads] * trunk.rise(taking_uc) + trunk.risk_price(tries, fading=False)
     costs += _LONELY_PRICE / (1 + np.bincount(tails, tries < _SOUND_TRIES, graph.size))[tails]
     costs[~(able[tails] & able[heads]) | (tails == graph.root)] = np.inf
     savings, depth = prices * trunk.rise(VALUE_UC * sizes.astype(float)), trunk.depths(parents)
