@@ -115,7 +115,7 @@ class Sweeper:
         self._had = -1, 0
         """The last round in which it had messages, and how many."""
         self._dead_ends: dict[int, int] = {}
-        """Its ways that have handed cargo back to it, and in which round."""
+        """Its ways that have handed cargo back to it since they last took any, and in which round."""
         self._silent: dict[int, tuple[int, int]] = {}
         """Its ways that have failed an early try since they were heard: in how many rounds, and the last."""
         self._takers: dict[int, Neighbour] = {}
@@ -189,7 +189,7 @@ class Sweeper:
         ]
         busy_ways: set[Neighbour] = set()
         behind, circles = dict[object, Neighbour](), list[Neighbour]()
-        """The ways to which it has stepped back, by a key of each load, and those whose loads came back."""
+        """The ways that have taken its loads, by a key of each, and those whose loads came back."""
         while True:
             chance = None
             if cargo and searches and not taken:
@@ -219,14 +219,13 @@ class Sweeper:
             elif (yield from hand_over(chance[1].node, chance[0], _TRIES)):
                 # One that has had to step back listens no more, or the cargo would soon be with it again.
                 sweeps *= chance[1].rank < rank or not failed
-                if chance[1].rank >= rank:
-                    behind[key] = chance[1]
-                failed, taken = [], True
+                behind[key], failed, taken = chance[1], [], True
                 if may_prove:
                     self._takers[chance[1].node] = chance[1]
                 if link.round <= self._busy:  # It has passed on what made it busy.
                     busy_ways.add(chance[1])
                 self._silent.pop(chance[1].node, None)
+                self._dead_ends.pop(chance[1].node, None)
             else:
                 # Later tries often collide, or fall in cells that only a busy sensor keeps.
                 is_late = chance[0] >= link.timetable.fallback_cells(chance[1].rank, listening).stop
