@@ -78,3 +78,14 @@ Choosing among the contacts as among planned ways missed all those further from 
 ## Where `shallow`'s bytes go
 A real run of 450 rounds before these rules took 23.0% of raw: own frames 14.5, confirmations 3.0, the trunk 2.2, beacons 1.7, backups and fallback 1.1, and the downlink 0.7.
 In a quick shift, first tries alone were 12.65 points, retries 1.2 and questions 0.24. First tries and the trunk leave five points for all else, which took eight. No single term could give the three.
+
+## Whole runs
+These are short runs of `oddspan run` on a fresh seed, 6211, before and after the commit that made the two rules. The trunk's alertness came later. Every verdict was checked, and none was wrong.
+Short runs understate life, and the single worst sensor is mostly luck.
+
+| site | coverage | of raw | the 20 worst, the 100 worst | years | `incomplete` |
+|---|---|---|---|---|---|
+| `traffic`, 840 rounds | 0.99980, 0.99968 | 12.5%, 12.7% | 1,285, 1,191; 1,021, 934 | 4.6, 4.4 | 0, 0 |
+| `storms`, 600 rounds | 0.979, 0.972 | 19.9%, 20.6% | 1,961, 1,819; 1,442, 1,416 | 2.7, 2.9 | 1, 5 |
+
+**Coverage is worse in both.** On `traffic` most of the difference falls in the rain, which costs 2 dB. No sensor takes that for a storm, so the fallback stays asleep. A flag from the gateway, which does know that it is losing readings, is the next thing to try.
