@@ -442,3 +442,16 @@ def test_a_copy_that_holds_rounds_whose_loss_was_accepted_changes_nothing(cluste
     assert stations.duty(stations.leader()).next_round == len(stations.rounds) < rounds.due - 50
     status = stations.status("x")
     assert not (status.serving or status.stale) and "loss was accepted" in status.reason
+
+
+def test_a_copy_that_was_off_while_every_station_was_exchanged_catches_up():
+    stations, rounds = with_copy("ab")
+    stations.kill("x")
+    for gone, names in ("", "abc"), ("a", "bcd"), ("b", "cd"):
+        if gone:
+            stations.retire(gone)
+        stations.edit_files(names, copies="x")
+        stations.start(names[-1])
+        stations.run(8, rounds)
+    stations.start("x")
+    assert settles(stations, rounds)

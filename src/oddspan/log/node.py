@@ -255,7 +255,9 @@ class ReplicaNode:
         self._synced, self._stuck, self._stand_in = Write(identity, state, disks=disks), None, None
         founders = identity.stations if identity else self._listed
         self._replica = replica = Replica(self.status.name, founders, state, self._new_start())
-        if {*(stations := replica.members.stations)}.isdisjoint((replica.name, *self._peers)):
+        # One that has joined this log may hold only a part of it, from before all its present stations.
+        stations = replica.members.stations
+        if replica.name not in disks.claims and {*stations}.isdisjoint((replica.name, *self._peers)):
             raise LastingError(f"{store.path.parent} holds {ANOTHER_CLUSTER} {', '.join(stations)}")
         self._trust = Trust(replica, identity, disks, now_s)
         self._refuse_if_replaced()
