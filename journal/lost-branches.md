@@ -74,7 +74,7 @@ Nor did I build a second, disjoint trunk. It would double the 309 to spare some 
 
 ## What is left
 - An installer's schedule on a wrong survey has got worse. While a neighbouring gateway is off, a late call loses a branch on 4 seeds of 40, where it did on none. Under fades 24 seeds cover 0.991, where they covered 0.994.
-  Backing off there is the first suspect, as many of its links are poor and not dead.
+  Backing off there was the first suspect, but [is not the cause](trunk-exchanges.md#a-wrong-guess-backing-off-on-an-installers-schedule).
 - The zone hides the far side whenever it covers the trunk and its escorts together. A few long links cross it, and nothing searches for them within a round. That is 6% of the readings while it lasts.
 - On `hot` the plan is a survey, so any change of coverage raises new doubts. A further call fits only if the first left by about slot 1,500.
 - The first call waits for the fallback, until slot 1,591 under fades. That leaves time for one pass and two or three fades.

@@ -63,7 +63,7 @@ On a wrong survey, a late call sometimes [loses a branch](lost-branches.md#what-
 | On such a hop, and on a new one | 4 | 0.981 | 13 |
 
 So the rule stays. In the two cases that I traced, the call left after slot 2,300, once another gateway's pass had ended. The standing pass on that trunk had been 480 and 740 slots late,
-so no way of retrying would have fitted. The same 20 seeds had no such case before the appointments, though the standing pass is as late with them as without: 515 slots against 504.
+so no way of retrying would have fitted. The same 20 seeds had no such case before the appointments, but twelve others had two then, and have one now.
 The cure would be to mend the installed trunk sooner.
 
 ## What is left
