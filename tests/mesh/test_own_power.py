@@ -64,13 +64,14 @@ def test_a_mesh_leans_on_its_powered_sensors_and_the_others_last_longer(tmp_path
 
 def test_due_dates_go_by_each_sensors_own_battery(tmp_path):
     random_site(tmp_path / "site", "star", 8, rounds=60, loss=0)
-    site = powered(tmp_path / "site", ".", S1="4000", S2="mains")
+    site = powered(tmp_path / "site", ".", S1="4000", S2="mains", S3="0.02")
     with served(site, tmp_path) as cluster:
         show(cluster, *charted(site, rounds=50))
         found = {each.sensor: each for each in Remote(cluster.urls[0]).batteries().batteries}
     assert (found["S2"].due, found["S2"].remark) == (None, "it has mains power")
     usual, larger = (datetime.fromisoformat(found[name].empty) - START for name in ("S0", "S1"))
     assert larger / usual == pytest.approx(2, rel=0.2)
+    assert usual.days > 1000
 
 
 def test_a_battery_stays_with_its_sensor_through_revisions_and_their_saved_form(tmp_path):
@@ -101,3 +102,10 @@ def test_a_spreadsheets_column_is_read_and_survives_calibration(tmp_path):
     write_roster(site, [], tmp_path / "new.csv")
     (tmp_path / "new.csv").replace(folder / "sensors.csv")
     assert load_site(folder).own_mah == site.own_mah
+
+
+def test_a_mesh_on_mains_power_is_given_no_life_of_millions_of_years(tmp_path):
+    random_site(tmp_path, "star", 3, rounds=5)
+    result = played(site := powered(tmp_path, ".", S0="mains", S1="mains", S2="mains"), warmup=0)
+    said = summarize(History.begin(site), result.decisions, result.radio, result.meters)
+    assert "100 years or more for the worst-off" in said

@@ -62,8 +62,9 @@ def forecasts(atlas: Atlas, facts: LogFacts, sensors: Ints) -> list[BatteryForec
     ]
     homes, hardest_uc = atlas.meshes_of(sensors), np.zeros(site.gateways + 1)
     drains_uc = np.array([drain_uc for drain_uc, _ in drains])
-    np.maximum.at(hardest_uc, homes, drains_uc / site.batteries(sensors))
-    shifts_uc = hardest_uc[homes] * site.batteries(sensors)
+    shares = np.maximum(site.batteries(sensors), 1)  # A large battery gets more work, but any may get some.
+    np.maximum.at(hardest_uc, homes, drains_uc / shares)
+    shifts_uc = hardest_uc[homes] * shares
 
     def forecast(
         place: Place, first: int, since: int, drain: tuple[float, Basis], shift_uc: float

@@ -178,6 +178,8 @@ def is_too_short(charge_uc: float, site: Site) -> bool:
 
 def life_words(charge_uc: float, site: Site) -> str:
     years = years_of(charge_uc, site)
+    if years > 100:  # As on mains power.
+        return "100 years or more"
     hours = years * YEAR_S / 3600
     return (
         f"{years:.1f} years"

@@ -36,7 +36,7 @@ const showShares = chart(byId("share"), drawShares);
 
 const YEAR_S = 365 * 86_400;
 
-const years = (life) => (life > 100 ? "over 100 years" : life >= 1 ? `${life.toFixed(1)} years` : duration(life * YEAR_S));
+const years = (life) => (life > 100 ? "100 years or more" : life >= 1 ? `${life.toFixed(1)} years` : duration(life * YEAR_S));
 
 /** Early on the figure is far too short, and is that of whichever relay has its turn. So it neither warns nor names one. */
 function life({ worst, empty, assumes_turns, life_too_short }) {
