@@ -19,9 +19,10 @@ They are the same text, but for the bars of coverage, in which a stretch's few l
 |---|---|---|
 | From a station's folder | 1.6 to 2.4 s | 5.0 to 5.8 s |
 | From its URL | 2.2 to 2.5 s | not measured |
-| From its URL, while it makes `values.sqlite` again | 72 s | 114 s or more |
+| From its URL, while it makes `values.sqlite` again | 72 s | 104 to 114 s |
 
-The last row is slow because each of the report's requests for a trend's values waits its turn behind a block of that filing. The year's station was still filing when the benchmark ended.
+The last row is probably slow because each request for a trend's values waits its turn behind a block of that filing, which follows a restore. That was not traced, but the 30 days became quick once the filing
+was over. The year's station was given only six minutes. The benchmark now waits for the filing, and that version has not been run to its end.
 
 ## Wrong guesses
 
