@@ -55,3 +55,9 @@ A run of days is sought over `drift_days` and a week. Only a sensor whose run re
 
 - I took a day that lacks its last block to be rare enough to ignore. It is over only once a later median has come, so the check of that night skipped it, and a seeded test found an alarm a day late. A check now begins one day earlier.
 - Triggering a check by the newest median would let one logger with a clock in 2099 end all checks. It goes by the last round's time too.
+
+## What is left
+
+A tester found two faults, which the README lists. `patches/drift-in-reports-and-resets.patch` mends both: a report counts the drift alarms that are dated in its period and were raised after it,
+and a drift alarm is `not back`, so that it must be named to be reset. I was wrong above to think `unknown` enough.
+`calibrate --from` should also name the sensors that have an active drift alarm. After a restore, a lost alarm had not risen again when its medians were back. It probably waits for the next day's check, which was not traced.

@@ -2,15 +2,17 @@
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 import oddspan
-from harness.creeping import creeping_site, live, sound_months
+from harness.creeping import FIRST_DAY, creeping_site, live, sound_months
+from harness.known import known_issue, symptom
 from harness.processes import oddspan as command
-from harness.web.fake import served
+from harness.web.fake import decide, served
 from harness.web.helpers import answered, eventually, http
 from harness.web.receiver import changes, receiving
 from harness.web.reports import words
-from oddspan.alarms.drifts import DriftCheck
+from oddspan.alarms.drifts import DAY_MS, DriftCheck
 from oddspan.api.models import Alarm
 from oddspan.history import snapshot
 from oddspan.paging.alerts import alert_of
@@ -103,3 +105,24 @@ def test_the_report_and_the_export_show_each_drift(cluster):
         assert f"{each['sensor']} {each['value']:g} µε {each['expected']:g} ±8" in text
     (row,) = oddspan.Results(cluster.urls[0]).frame("alarms").to_dicts()
     assert (row["kind"], row["sensors"], row["furthest"], row["threshold"]) == ("drift", 2, "S4", 8)
+
+
+@known_issue("a report goes by the round of the check, which can come after the alarm's day")
+def test_a_report_of_a_drift_alarms_day_tells_of_it_though_its_check_came_later(tmp_path):
+    with served(creeping_site(tmp_path, SENSORS), tmp_path) as cluster:
+        for days in range(55), range(55, 57), range(57, 60):
+            cluster.save(
+                replace(decide(cluster.site, cluster.tip.rounds), time_ms=(FIRST_DAY + days.stop) * DAY_MS)
+            )
+        live(cluster, MONTHS, range(61))
+        assert listed(cluster)[0]["raised"] == "2027-02-27T00:00:00Z"
+        text = words(cluster.urls[0], "2027-02-25", "2027-02-28")
+    with symptom():
+        assert "There was no alarm in this period" not in text
+
+
+@known_issue("a drift alarm counts as unknown, and not as one that must be chosen by itself")
+def test_resetting_all_unknown_alarms_leaves_a_drift_alarm_active(cluster):
+    command("reset", cluster.urls[0], "--all", "--unknown", "--yes")
+    with symptom():
+        assert len(listed(cluster)) == 1
