@@ -58,6 +58,6 @@ A run of days is sought over `drift_days` and a week. Only a sensor whose run re
 
 ## What is left
 
-A tester found two faults, which the README lists. `patches/drift-in-reports-and-resets.patch` mends both: a report counts the drift alarms that are dated in its period and were raised after it,
+Use on a real cluster found two faults. A report now counts the drift alarms that are dated in its period and were raised after it,
 and a drift alarm is `not back`, so that it must be named to be reset. I was wrong above to think `unknown` enough.
 `calibrate --from` should also name the sensors that have an active drift alarm. After a restore, a lost alarm had not risen again when its medians were back. It probably waits for the next day's check, which was not traced.

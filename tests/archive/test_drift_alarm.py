@@ -6,7 +6,6 @@ from msgspec.structs import replace
 
 import oddspan
 from harness.creeping import FIRST_DAY, creeping_site, live, sound_months
-from harness.known import known_issue, symptom
 from harness.processes import oddspan as command
 from harness.web.fake import decide, served
 from harness.web.helpers import answered, eventually, http
@@ -65,7 +64,7 @@ def test_a_drift_alarm_holds_through_actions_and_restarts_and_rises_no_second_ti
     cluster.start(0)
     live(cluster, MONTHS, range(60, 140))
     assert [(each["state"], each["resettable"], each["back"]) for each in listed(cluster)] == [
-        ("standing", True, "unknown")
+        ("standing", True, "not back")
     ]
     events = oddspan.Results(cluster.urls[0]).events()
     assert [each.change for each in events] == ["raised", "acknowledged", "shelved", "unshelved"]
@@ -73,7 +72,7 @@ def test_a_drift_alarm_holds_through_actions_and_restarts_and_rises_no_second_ti
 
 def test_a_reset_starts_the_past_afresh_so_that_only_further_damage_rises(cluster):
     (first,) = listed(cluster)
-    assert "Unknown, and left active: 1" in command("reset", cluster.urls[0], "--all", "--yes").stdout
+    assert "Not back, and left active: 1" in command("reset", cluster.urls[0], "--all", "--yes").stdout
     assert "Reset 1 of 1" in command("reset", cluster.urls[0], first["id"], "--yes").stdout
     live(cluster, MONTHS, range(60, 120))
     assert listed(cluster) == []
@@ -107,7 +106,6 @@ def test_the_report_and_the_export_show_each_drift(cluster):
     assert (row["kind"], row["sensors"], row["furthest"], row["threshold"]) == ("drift", 2, "S4", 8)
 
 
-@known_issue("a report goes by the round of the check, which can come after the alarm's day")
 def test_a_report_of_a_drift_alarms_day_tells_of_it_though_its_check_came_later(tmp_path):
     with served(creeping_site(tmp_path, SENSORS), tmp_path) as cluster:
         for days in range(55), range(55, 57), range(57, 60):
@@ -117,12 +115,9 @@ def test_a_report_of_a_drift_alarms_day_tells_of_it_though_its_check_came_later(
         live(cluster, MONTHS, range(61))
         assert listed(cluster)[0]["raised"] == "2027-02-27T00:00:00Z"
         text = words(cluster.urls[0], "2027-02-25", "2027-02-28")
-    with symptom():
-        assert "There was no alarm in this period" not in text
+    assert "There was no alarm in this period" not in text
 
 
-@known_issue("a drift alarm counts as unknown, and not as one that must be chosen by itself")
 def test_resetting_all_unknown_alarms_leaves_a_drift_alarm_active(cluster):
     command("reset", cluster.urls[0], "--all", "--unknown", "--yes")
-    with symptom():
-        assert len(listed(cluster)) == 1
+    assert len(listed(cluster)) == 1

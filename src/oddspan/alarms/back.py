@@ -28,7 +28,7 @@ class BackAnswer(NamedTuple):
 _NOT_BACK: Final = BackAnswer("not back", "its value has not come back")
 _MOVED: Final = BackAnswer("not back", "it has moved only since it rose, by damage or by a repair")
 _REBASED: Final = BackAnswer("unknown", "its baseline or unit has changed, which can hide damage")
-DRIFTED: Final = BackAnswer("unknown", "read its past first, as a reset takes its present level for sound")
+DRIFTED: Final = BackAnswer("not back", "read its past first, as a reset takes its present level for sound")
 DISPROVED: Final = BackAnswer("back", "a fuller verdict has shown that it was no outlier")
 
 

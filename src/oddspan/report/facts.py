@@ -115,7 +115,11 @@ def gather(results: Results, start: When | None, end: When | None) -> PeriodFact
     events = [each for each in earlier if until_s is None or acted_s(each, rounds.stop) <= until_s]
     found = cases(events, rounds, selected, service.start_s)
     now = results.alarms() if found and is_latest else ()
-    later, late_times = results.alarms(range(rounds.stop, whole.stop)) if late else (), {x.time for x in late}
+    later, late_times = (
+        [] if is_latest else [*results.alarms(range(rounds.stop, whole.stop))],
+        {x.time for x in late},
+    )
+    drifts_s = [seconds(alarm.raised) for alarm in later if alarm.kind == "drift"]
     return PeriodFacts(
         site=site,
         selected=selected,
@@ -132,7 +136,8 @@ def gather(results: Results, start: When | None, end: When | None) -> PeriodFact
         cases=at_the_end(found, now, listings, losses.last_heard, losses.roster(last.revision)),
         exceedances=results.exceedances(start, end),
         late=late,
-        raised_later=sum(alarm.late and alarm.raised in late_times for alarm in later),
+        raised_later=sum(alarm.late and alarm.raised in late_times for alarm in later)
+        + sum(service.start_s <= each < (until_s or service.end_s) for each in drifts_s),
     )
 
 
