@@ -20,7 +20,7 @@ The roofline is one listen for each way, 44 µC. A collision sounds like silence
 
 ## The rules
 - **The fallback:** two sweeps, and all of them for a sensor that is *alert*. That is one that has had cargo there, has failed in the backups, is in a storm, or is on the trunk and has seen a break.
-  An installer's schedule, and one for a mesh whose sensors are dying, still open all.
+  An installer's schedule, and one for a mesh whose sensors are dying, still open all. So does one for fading links, since [the whole runs](#whole-runs); the figures for `fades` below have two sweeps.
 - **The backups:** the trunk and the dearest twentieth are *thrifty*, and listen in sweeps 0, 2 and 4. They open all five while they lack values that they had in the last round.
   Every other sensor now listens in all five. That costs the median sensor 35 µC and the worst nothing, and keeps loads out of the fallback.
 
@@ -50,7 +50,7 @@ In each run 27 or 43 aggregators were cut off for one round. A cluster has about
 | The first two for the dearest 4%, and six for all others, in two runs | 15, 21 | 1 of 86 |
 | One for the trunk and the dearest 5%, and six for all others | 33 | 0 of 86 |
 
-These tails are heavy, so only the first and the sixth row surely differ from the others. At one such death in 300 rounds, the rule costs a full bridge about two readings in 100,000. I took that for a tenth of the worst-off sensors' charge.
+These tails are heavy, so only the first and the sixth row surely differ from the others. At one such death in 300 rounds, the rule costs a full bridge about two readings in 100,000. I took that for a tenth of the worst-off sensors' charge. [Whole runs](#whole-runs) showed a dearer bargain.
 
 The last row is [a patch](patches/fallback-thrift-by-price.patch) on d149b3d9. It and the one before were no better than the same rule for all, because nearly every way leads through a hub, and the hubs are the dear ones.
 
@@ -87,5 +87,10 @@ Short runs understate life, and the single worst sensor is mostly luck.
 |---|---|---|---|---|---|
 | `traffic`, 840 rounds | 0.99980, 0.99968 | 12.5%, 12.7% | 1,285, 1,191; 1,021, 934 | 4.6, 4.4 | 0, 0 |
 | `storms`, 600 rounds | 0.979, 0.972 | 19.9%, 20.6% | 1,961, 1,819; 1,442, 1,416 | 2.7, 2.9 | 1, 5 |
+| `restless`, 840 rounds | 0.99941, 0.99899 | 14.7%, 14.7% | 1,619, 1,567; 1,264, 1,187 | 3.6, 3.1 | 0, 0 |
+| `steel-fades`, 600 rounds | 0.9988, 0.9953 | 18.0%, 17.7% | 2,702, 2,655; 2,075, 1,991 | 2.1, 2.0 | 0, 1 |
 
-**Coverage is worse in both.** On `traffic` most of the difference falls in the rain, which costs 2 dB. No sensor takes that for a storm, so the fallback stays asleep. A flag from the gateway, which does know that it is losing readings, is the next thing to try.
+**The 20 worst gain 2 to 7%, the single worst sensor is worse in three rows, and coverage is worse in all four.** Under fades two rounds each lost over 2,600 sensors, where the worst had been 759. That is no bargain for 47 µC, so a schedule for fading links opens all sweeps again. That was not scored.
+
+On `traffic` most of the difference falls in the rain, which costs 2 dB. No sensor takes that for a storm, so the fallback stays asleep. With the later changes, a quick run in lasting rain left 0.37 readings a round stuck, against 0.22 with six sweeps.
+A flag from the gateway, which knows that it is losing readings, is the next thing to try.

@@ -145,8 +145,7 @@ class Sweeper:
 
     def sweeps(self, route: Route) -> int:
         """In how many it listens until something comes. A schedule that expects failures opens them all."""
-        is_wary = route.sweeps == MOST_SWEEPS and (route.schedule[1] < 0 or not route.backup.fading)
-        return route.sweeps if is_wary or self.is_busy else CALM_SWEEPS
+        return route.sweeps if route.sweeps == MOST_SWEEPS or self.is_busy else CALM_SWEEPS
 
     def cells(self, rank: int, sweeps: int) -> range | list[int]:
         timetable = self._link.timetable
