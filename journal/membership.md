@@ -111,5 +111,8 @@ so from before or after each change. "A pair" means that one station is left out
 Four stations with two changes and an old disk were given up after ten CPU-minutes and 2.8 GB, with no violation so far. The explorer does not model the claims of two machines under one name,
 a membership that is taken from a peer because its note was damaged, or `promote`, which is beyond the fault bound.
 
+The simulation (`benchmarks.replica_faults --changes`) then played seeds 2000 to 2199, with 21,293 rounds, 1,145 changes of membership and 291 orders of an operator. No round was lost, and the slowest recovery took 1.9 s.
+One seed failed: a station whose part of the log named none of the present stations was refused at its start, as being of another cluster. That was mended, and only that seed was played again.
+
 On real processes, `harness.promises.storms one_dead power_cut storm storm one_dead --leave-out 5 --seed 1` threw 55 faults, and broke no promise. A rolling upgrade from 0.4.1 was played with that release itself,
 on two stations and on three. Its station was not left out after 70 s. One that went back to 0.4.1 after it had been left out was refused.
