@@ -96,7 +96,7 @@ A feed of 6,000 sensors took a backlog of 1,500 rounds in 37.3, 38.7 and 42.4 s 
 
 `benchmarks.median_faults` plays four to seven days of 8 to 20 sensors, with reboots, dead links, storms, revisions, and gateways that are off for up to three days.
 On seeds 0 to 7 and 100 to 115, all 10,142 medians were right. Every one that had two days came by radio in that time, and none took over 24 hours from its block or from the last fault.
-That is too few to show 99.99% by itself: it bounds the share of late ones at about 3 in 10,000. Seed 5 found that a sensor which died in its very first block had no gap for that time.
+Those runs came before the last change to revisions. They are too few to show 99.99% by themselves, and bound the share of late ones at about 3 in 10,000. Seed 5 found that a sensor which died in its very first block had no gap for that time.
 
 Two faults came from elsewhere. A host in lockstep names no revision, so the station refused the medians of any run with one. And the simulation of real gateways wrote real files into the working directory.
 

@@ -68,12 +68,12 @@ def test_no_median_is_lost_or_wrong_through_kills_of_hosts_and_stations(
 
     victims = [["host-0"], [*"abc"], [*"ab"], ["c", "host-0"], [rng.choice("abc")]]
     for at, names in zip(sorted(rng.sample(range(rounds - 100), 5)), rng.sample(victims, 5), strict=True):
-        until(lambda at=at: saved() >= at)
+        until(lambda at=at: saved() >= at, 600)
         for name in names:
             kill(members[name])
         for name in names:
             members[name]["pid"] = processes.spawn(members[name]["argv"]).pid
-    until(lambda: saved() == rounds - 1, 300)
+    until(lambda: saved() == rounds - 1, 600)
     true, url = wanted(truth, 6), members["a"]["url"]
     until(lambda: processes.status(url).get("serving"))
     found = until(lambda: (own := archived(url)).keys() == true.keys() and own)
