@@ -92,6 +92,7 @@ A crowd had paged, and was reset, before a member's records came (one). An overl
 The verdicts that proved three readings' growth came only after a reset (one). 
 Of 2,500 fresh seeds after that, two failed, and both were real. A member's records came after its crowd had been mended, and only a spell that still lasted kept a sensor from being a peer.
 Now any spell does, for the instants in it. In the other seed the crowd's alarms had also been reset by then, which forgets their marks. That stays, and the manual says so.
+Of 1,760 fresh seeds after that, one fails, and the check was left as it is. In `--crowded` seed 1112059 slight damage lay in the deadband of a false, uncertain page, and paged only when that had fallen, some rounds later than the check allows.
 
 ## One place
 A live station's watcher had a tracker of its own until the index first told it whom to watch. It now keeps the list that the mesh holds. In lockstep the wall clock would decide when the
