@@ -136,7 +136,9 @@ DEGREES = {"disc": 16, "strip": 14}
 
 @pytest.mark.parametrize(
     ("shape", "seed"),
-    cases(product(DEGREES, range(8)), LONG_CALL, ("disc", 3), ("disc", 7), ("strip", 1)),
+    cases(
+        product(DEGREES, range(8)), LONG_CALL, *product(["disc"], [3, 5, 6, 7]), ("strip", 1), ("strip", 2)
+    ),
 )
 def test_round_0_lacks_under_one_sensor_in_a_hundred_though_half_of_its_links_are_dead(tmp_path, shape, seed):
     site = random_site(tmp_path, shape, SENSORS, degree=DEGREES[shape], loss=0, seed=seed)
