@@ -489,9 +489,10 @@ class Relay:
             yield from link.run_tasks(sent.receipt_due)
         taken, has_given_way = sent.is_taken, not self._sending
         self._offers.cells, self._sending = (), None
-        if not (taken or self._call or self._asked or has_given_way) and link.has_room(load.size):
+        if not (taken or self._call or self._asked or has_given_way):
             sent.slots = slots if self._is_measured else slots[: 2 * len(sent.slots)]
-            self._offers.add(sent)
+            if link.has_room(load.size):
+                self._offers.add(sent)
             self._offered.update(map(_key_of, cargo.reports))
         if taken:
             cargo.values, cargo.notes, cargo.reports = {}, {} if rides else cargo.notes, []
