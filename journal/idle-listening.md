@@ -72,7 +72,8 @@ The last row is [a patch](patches/fallback-thrift-by-price.patch) on d149b3d9. I
 
 ## A sensor whose ways are all cut
 It used to try its other neighbours only after five of them had invited it in vain. Where the cut also stops the downlink, the gateway cannot ask for those invites, and one sensor of a ring waited 75 rounds.
-Now it searches whenever it is detached, and tries six contacts a round in the order of their cells. That needs no memory of inviters or of turns, and the sensor was back in five rounds.
+Now it searches once its value has been left with it twice running, and tries six contacts a round in the order of their cells. That needs no memory of inviters or of turns, and the sensor was back in five rounds.
+A first form searched only in the detached state, which each vain invite ends.
 Choosing among the contacts as among planned ways missed all those further from the gateway, whose cells come first.
 
 ## Where `shallow`'s bytes go

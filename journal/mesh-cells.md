@@ -91,7 +91,8 @@ Any change to the cells draws all measured schedules anew, and tests that play o
 
 **Orphans can adopt each other in a circle** while their gateway is off, and then never rest. One whose own value is still with it at the round's end now leaves its seat.
 That does not end a circle through two orphans, in which each is left with the other's value. A branch rests once its own old complaint comes round to it, but an adopted sensor passed that on in its cell without looking.
-It now looks. Six of eight seeds of the test of rest are then quiet within 40 rounds. In the other two, 22 and 96 of 600 sensors were still awake after 45, since their complaints had stuck in sensors that rested.
+It now looks. Complaints also get stuck in sensors that rest, so an orphan without a seat now repeats its own every eight rounds.
+Seven of eight seeds of the test of rest are then quiet within 45 rounds. In the eighth, seed 6, about 100 of 600 sensors stay awake and wake up to 150 more. That was not traced.
 
 ## The upgrade
 The old routes do not fit the new timetable, so `FLASH_VERSION` rose. Hosts used to answer that by installing every node afresh, which lost the histories, the learned lines and the spent charge in flash.

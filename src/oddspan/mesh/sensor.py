@@ -13,7 +13,7 @@ from oddspan.mesh.collect.cargo import Cargo, Notes, Topic
 from oddspan.mesh.collect.carrier import Carrier
 from oddspan.mesh.collect.child import CellReceipt
 from oddspan.mesh.collect.fallback import Sweeper
-from oddspan.mesh.collect.lifelines import contacts_to_try
+from oddspan.mesh.collect.lifelines import SEARCH_ROUNDS, contacts_to_try
 from oddspan.mesh.collect.reports import FIRST_PLAN, UNASKED, Question
 from oddspan.mesh.collect.seats import Seats
 from oddspan.mesh.collect.trunk import call_due
@@ -108,6 +108,7 @@ class Sensor:
         "_invites",
         "_kinds",
         "_memory",
+        "_missed",
         "_notes",
         "_recorder",
         "_report_round",
@@ -170,6 +171,8 @@ class Sensor:
         """The last round in which it sends a wake-up, and for what clocks: others lost theirs when it did."""
         self._bypassing = 0
         """In how many rounds running it has handed cargo to another than its parent."""
+        self._missed = 0
+        """In how many rounds running it has tried every way in vain. An invite does not end that."""
         self._complained = 0
         """The last round in which it reported trouble with its seat."""
         self._uncalled = 0
@@ -260,11 +263,14 @@ class Sensor:
             quiet = receipt is CellReceipt.CONFIRMED and self._is_quiet(cargo)
             if quiet and not (yield from link.doze(self._dozing_slots or self._plan_doze(), last)):
                 standing.note(Outcome.REACHED)
+                self._missed = 0
                 self._note_bypass(False)
                 if not last:
                     yield from self._send_beacons()
             else:
                 standing.note(outcome := (yield from self._collect(cargo, receipt)))
+                is_trying = outcome is Outcome.MISSED and standing.state not in PARENT_ONLY
+                self._missed = self._missed + 1 if is_trying else 0
                 is_sure = outcome is Outcome.REACHED and (
                     receipt is CellReceipt.CONFIRMED or not held.route.seat
                 )
@@ -448,8 +454,7 @@ class Sensor:
             if not (messages := (yield from link.receive(self._fallback_cells(opened)))):
                 return False
         ways = [self._helper, *planned] if self._helper else list(planned)
-        is_detached = self.standing.state is SensorState.DETACHED
-        contacts = contacts_to_try(self.held.contacts, link.round) if is_detached else []
+        contacts = contacts_to_try(self.held.contacts, link.round) if self._missed >= SEARCH_ROUNDS else []
         known = {way.node for way in ways}
         contacts = [way for way in contacts if way.node not in known]
         ways = [way for way in (*ways, *contacts) if way.node not in self._unheard] or ways
@@ -486,7 +491,7 @@ class Sensor:
         ):  # Its whole region may rest, which says nothing of its seat.
             child.rounds = child.failures = 0
             notes = {name: body for name, body in notes.items() if name[0] != Topic.TROUBLE}
-        elif child.tells_trouble() or unsure:
+        elif child.tells_trouble(self._seats.is_adopted) or unsure:
             self._complained = link.round
             notes[Topic.TROUBLE, link.node] = SeatTrouble(
                 route.schedule, child.rounds, child.failures

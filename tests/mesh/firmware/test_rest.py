@@ -27,7 +27,7 @@ def test_a_start_that_a_dead_gateway_never_announced_costs_no_reading_after_its_
 ):
     site = random_site(tmp_path, "strip", SENSORS, rounds=100, degree=12)
     played(site, rounds=24)
-    death = firmware[site.sensors].shifts.ledger.coming.start - ahead
+    death = firmware[site.sensors].shifts.latest.start - ahead
     events = power(site, [site.sensors], death, 9, "off") + power(site, [site.sensors], death + 20, 9, "on")
     result = played(site, *events, rounds=death + 55)
     assert not any(map(unreached, result.decisions[death + 25 :]))

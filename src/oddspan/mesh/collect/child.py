@@ -23,7 +23,8 @@ _USUAL_FAILING: Final = 1 / 7
 """Once in so many rounds a child may report a seat whose first try fails more often."""
 _SILENT_ROUNDS: Final = 2
 _REMINDING_ROUNDS: Final = 8
-"""It also reports when its parent has been silent for so long, and for each odd multiple of the latter."""
+"""It also reports when its parent has been silent for so long, and for each multiple of the latter. One that
+is adopted leaves out every second."""
 
 
 class CellReceipt(Enum):
@@ -98,14 +99,15 @@ class Child:
         self.silent_rounds = 0
         """In a row, without a word from the parent."""
 
-    def tells_trouble(self) -> bool:
+    def tells_trouble(self, is_adopted: bool = False) -> bool:
         """Ask once in each round. A report crosses the whole trunk, so chance alone must not cause one."""
         link, rounds = self._link, self.rounds
         due = not (link.round + link.node) % _TROUBLE_ROUNDS and 2 * rounds >= _TROUBLE_ROUNDS
         # One that mostly fails may have missed a schedule, and says so until that is mended.
         if worse := due and self.failures > min(self._told, 1 / 2) * rounds + rounds**0.5 / 2:
             self._told = self.failures / rounds
-        reminds = self.silent_rounds % (2 * _REMINDING_ROUNDS) == _REMINDING_ROUNDS
+        turns, rest = divmod(self.silent_rounds, _REMINDING_ROUNDS)
+        reminds = not rest and bool(turns % 2 if is_adopted else turns)
         return worse or reminds or self.silent_rounds == _SILENT_ROUNDS
 
     @property

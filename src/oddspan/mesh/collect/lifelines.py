@@ -1,7 +1,7 @@
 """A sensor whose ways have all failed searches for a neighbour that takes its cargo.
 
 Invites alone could take hours to show it one, as the neighbours send them in turn, and only if the gateway
-can reach them. So while it is detached it tries its *contacts*, the best neighbours as installed, a few in
+can reach them. So meanwhile it tries its *contacts*, the best neighbours as installed, a few in
 each round. One that works is its *lifeline*: one more way, until its route works again.
 """
 
@@ -12,6 +12,8 @@ from msgspec import msgpack
 from oddspan.mesh.routes import Neighbour
 
 MOST_CONTACTS: Final = 32
+SEARCH_ROUNDS: Final = 2
+"""It searches once its value has been taken in none of so many."""
 _ROUND_CONTACTS: Final = 6
 """More would not fit the sweeps in which all listen."""
 
