@@ -8,8 +8,11 @@ from harness.medians import rows_in, standing, weathered_site
 from harness.mesh.median_trials import MedianTrial
 from harness.scenes import power
 from harness.sites import edit_site, random_site, with_cells
-from oddspan.protocol.medians import MedianGap
+from oddspan.mesh.median_notes import MedianRun, SensorMedian
+from oddspan.protocol.medians import MedianGap, MedianRow
 from oddspan.sim.local import play
+from oddspan.sim.medians import HostMedians, KeptMedians, SiteMedians
+from oddspan.site.history import History
 from oddspan.site.load import load_site
 
 START = datetime(2026, 3, 1, 1, 7, tzinfo=UTC)
@@ -65,6 +68,16 @@ def test_a_retired_sensor_leaves_all_its_medians_behind(tmp_path):
     edit_site(tmp_path, tmp_path / "revisions" / "350", sensors=without, links=without)
     kept = standing(rows_in(play(load_site(tmp_path)).medians))
     assert [row.block for row in kept.values() if row.sensor == 3 and row.value] == sorted(truth.rounds)[:3]
+
+
+def test_a_host_reads_a_sensor_out_before_it_has_played_a_round_under_the_latest_revision(tmp_path):
+    weathered_site(tmp_path, 10, 20, start=START, interval_s=3600)
+    edit_site(tmp_path, tmp_path / "revisions" / "9", sensors=with_cells("zero", S3=50))
+    host = HostMedians()
+    host.restore(KeptMedians(begun=[0]))
+    run = MedianRun([SensorMedian(100, 0, value=1203)])
+    SiteMedians(History.played(load_site(tmp_path)).site, host)._add({3: run}, rank=1)
+    assert host.rows == [MedianRow(3, 100, 601.5, None, 0, rank=1)]
 
 
 def test_a_rival_pays_for_no_medians(tmp_path):

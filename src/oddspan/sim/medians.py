@@ -33,6 +33,7 @@ START_TIME: Final = datetime(2027, 1, 1, tzinfo=UTC)
 BATCH_ROUNDS: Final = 40
 """A batch costs the stations a write to disk, so rows wait for so long at most."""
 _LONG_AGO: Final = -(2**40)
+_NOT_YET: Final = 2**40
 
 
 class KeptMedians(Struct, frozen=True):
@@ -115,7 +116,9 @@ class SiteMedians:
         Raw values do not depend on a baseline. So those of later blocks go by that revision whether the
         sensor has heard of it or not, unless it counts in other steps.
         """
-        begun, made = self._host.begun, revisions_made(self._site, [*notes])
+        # A host that has just started may have played no round under its latest revisions.
+        begun = [*self._host.begun, *[_NOT_YET] * (self._site.revision + 1)]
+        made = revisions_made(self._site, [*notes])
         sensors = np.array([*made], np.int64)
         steps = {sensor: dict[int, float]() for sensor in made}
         regaugings = {sensor: list[int]() for sensor in made}
