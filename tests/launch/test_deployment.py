@@ -9,6 +9,8 @@ from harness.deployment import Deployment
 from harness.processes import assert_exact, assert_refused, oddspan, until
 from harness.sites import random_site
 from oddspan.launch.ports import Ports
+from oddspan.log.record import Identity
+from oddspan.log.store import initialise
 
 
 def test_processes_with_only_their_own_keys_wait_for_init_and_then_serve_behind_the_token(
@@ -66,11 +68,13 @@ def test_the_units_wait_for_the_clock(pytestconfig, role):
 def test_systemd_restarts_a_station_after_a_passing_refusal_and_not_after_a_lasting_one(
     tmp_path, processes, pytestconfig
 ):
-    cluster = Deployment(tmp_path, processes, random_site(tmp_path / "site", "star", 8), "ab")
+    cluster = Deployment(tmp_path, processes, site := random_site(tmp_path / "site", "star", 8), "ab")
     until(cluster.status)
     final = int(unit(pytestconfig, "station")["Service"]["RestartPreventExitStatus"])
     assert_refused(cluster.command("station", "--name", "a"), "in use")
     cluster.stop("a")
-    cluster.file.write_text(cluster.file.read_text().replace('name = "b"', 'name = "other"'))
+    shutil.rmtree(cluster.folder("a"))
+    initialise(cluster.folder("a"), Identity("log", 0, site.fingerprint, ("x", "y")))
     done = cluster.command("station", "--name", "a")
     assert done.returncode == final != 2 and "Traceback" not in done.stderr
+    assert "the log of another cluster" in done.stderr
