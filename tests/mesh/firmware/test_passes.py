@@ -15,6 +15,7 @@ from oddspan.mesh.downlink import Heading
 from oddspan.mesh.gateway.mends import Mends
 from oddspan.mesh.sensor import Sensor
 from oddspan.mesh.updates import Update
+from oddspan.sim.local import play
 
 EXACT = {"complete", "partial"}
 
@@ -106,6 +107,18 @@ def test_an_aggregator_keeps_the_standing_plan_through_a_reboot(tmp_path, firmwa
     with no_new_schedule():
         played(site, *power(site, [node], 9, 28, "off"), *power(site, [node], 9, 29, "on"))
     assert firmware[node]._carrier.relay.plan.queries == firmware[SENSORS]._plan.queries
+
+
+def test_a_gateway_that_plays_rounds_again_gives_no_plan_the_name_of_an_earlier_one(tmp_path, firmware):
+    site = long_strip(tmp_path, 6)
+    play(site)
+    earlier = firmware[SENSORS]._plan.name
+    flash = {node: each.flash() for node, each in firmware.items()}
+    play(site, flash=flash, first_round=earlier[1], rounds=earlier[1] + 2)
+    assert (
+        min(name for name in firmware[SENSORS].collector.questions if name[1:] > (-1, 0) and not name[2])
+        > earlier
+    )
 
 
 def test_an_escort_takes_its_changed_route_though_the_schedule_has_started_meanwhile(tmp_path, firmware):
