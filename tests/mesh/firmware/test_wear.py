@@ -82,12 +82,12 @@ def test_a_rehearsal_raises_the_price_of_those_that_later_trunks_will_need(graph
     assert np.median(wear.ahead[needed] - before[needed]) > 1 > np.median(wear.ahead[:-1] - before[:-1])
 
 
-def shift_rounds(graph, load_uc, parcels_uc=0, rested_uc=600):
+def shift_rounds(graph, load_uc, parcels_uc=0, rested_uc=600, other_uc=300):
     """Until the next schedule is due, if sensor 7 has this load and all others have none."""
     schedule = Schedule((0, 20), 40, {}, {7: load_uc}, graph.fingerprint())
     shifts = Shifts(graph, GatewayFlash(Schedule.none(graph.addresses[-1]), {}, schedule, measured=True))
     shifts.wear.spend(7, parcels_uc)
-    shifts.wear.mean_uc[7] = rested_uc
+    shifts.wear.mean_uc[[7, 8]] = rested_uc, other_uc
     for number in range(40, 40 + SHIFT_ROUNDS):
         shifts.turn(number)
         if shifts._is_due(number):
@@ -101,6 +101,10 @@ def test_a_shift_ends_the_sooner_the_harder_it_works_one_of_the_worst_off(graph)
 
 def test_a_shift_goes_on_while_its_hardest_worker_is_still_well_off(graph):
     assert shift_rounds(graph, 1500, rested_uc=0) == SHIFT_ROUNDS > shift_rounds(graph, 1500)
+
+
+def test_a_shift_goes_on_while_another_is_far_worse_off_than_its_hardest_worker(graph):
+    assert shift_rounds(graph, 1500, other_uc=1100) == SHIFT_ROUNDS > shift_rounds(graph, 1500)
 
 
 def test_a_shift_lasts_longer_where_the_worst_off_pay_much_for_new_routes(graph):

@@ -32,6 +32,8 @@ _RATION_DOWNLINKS: Final = 3
 the two is least where they are equal."""
 _WORST_OFF_UC: Final = 20
 """They spend so much more than a sensor whose price is 1."""
+_NEAR_WORST_UC: Final = 70
+"""And at most so much less than the very worst, who would else pay for schedules that spare others."""
 IDLE_UC: Final = 125
 """Sleep, and the cells of the fallback and the downlink."""
 _LEAF_UC: Final = 55
@@ -93,7 +95,8 @@ class Wear:
     def has_used_a_ration(self, before_uc: Floats) -> bool:
         """Whether one of the worst off has, since the means were these."""
         rations_uc = np.maximum(_RATION_UC, _RATION_DOWNLINKS * self._downlink_uc / max(1, self._rounds))
-        worst_off = self.excess() * PRICE_UC > _WORST_OFF_UC
+        excess_uc = self.excess() * PRICE_UC
+        worst_off = excess_uc > max(_WORST_OFF_UC, excess_uc.max() - _NEAR_WORST_UC)
         used_uc = (self.mean_uc - before_uc)[:-1]
         return bool(np.any(worst_off[:-1] & (used_uc > rations_uc[:-1] * self._batteries)))
 
