@@ -95,20 +95,20 @@ def shift_rounds(graph, load_uc, parcels_uc=0, rested_uc=600, other_uc=300):
 
 
 def test_a_shift_ends_the_sooner_the_harder_it_works_one_of_the_worst_off(graph):
-    lengths = [shift_rounds(graph, load_uc) for load_uc in (500, 1500, 2500, 20_000)]
+    lengths = [shift_rounds(graph, load_uc) for load_uc in (500, 2000, 3000, 20_000)]
     assert lengths[0] == SHIFT_ROUNDS > lengths[1] > lengths[2] > lengths[3] == 120
 
 
 def test_a_shift_goes_on_while_its_hardest_worker_is_still_well_off(graph):
-    assert shift_rounds(graph, 1500, rested_uc=0) == SHIFT_ROUNDS > shift_rounds(graph, 1500)
+    assert shift_rounds(graph, 2000, rested_uc=0) == SHIFT_ROUNDS > shift_rounds(graph, 2000)
 
 
 def test_a_shift_goes_on_while_another_is_far_worse_off_than_its_hardest_worker(graph):
-    assert shift_rounds(graph, 1500, other_uc=1100) == SHIFT_ROUNDS > shift_rounds(graph, 1500)
+    assert shift_rounds(graph, 2000, other_uc=1100) == SHIFT_ROUNDS > shift_rounds(graph, 2000)
 
 
 def test_a_shift_lasts_longer_where_the_worst_off_pay_much_for_new_routes(graph):
-    assert shift_rounds(graph, 2000, parcels_uc=20_000) > 1.3 * shift_rounds(graph, 2000)
+    assert shift_rounds(graph, 3000, parcels_uc=20_000) > 1.3 * shift_rounds(graph, 3000)
 
 
 def test_side_aggregators_take_the_clusters_off_a_trunk_only_where_that_is_dear(graph):

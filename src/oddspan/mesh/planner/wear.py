@@ -24,12 +24,12 @@ SHIFT_ROUNDS: Final = 360
 """The longest that a schedule serves."""
 USUAL_SHIFT_ROUNDS: Final = 240
 """The planner expects it to serve so long."""
-_RATION_UC: Final = 110
+_RATION_UC: Final = 160
 """A shift may add so much to the mean of one of the worst off. With less they wear more evenly, and pay for
 more schedules."""
-_RATION_DOWNLINKS: Final = 3
-"""Or so many times its mean in the downlink. Unevenness costs it about a third of a ration, and the sum of
-the two is least where they are equal."""
+_RATION_DOWNLINKS: Final = 5
+"""Or so many times its reckoned mean in the downlink, which is three fifths of the true one. Unevenness costs
+it about a third of a ration, and the sum of the two is least where they are equal."""
 _WORST_OFF_UC: Final = 20
 """They spend so much more than a sensor whose price is 1."""
 _NEAR_WORST_UC: Final = 70
