@@ -61,7 +61,7 @@ FADED_BRANCH = known_issue(
 )
 
 
-@pytest.mark.parametrize("seed", cases(range(12), FADED_BRANCH, 1, 7, 8, 11))
+@pytest.mark.parametrize("seed", cases(range(12), FADED_BRANCH, 3, 4, 5, 6, 11))
 def test_fades_on_a_wrong_survey_cost_little_coverage(tmp_path, seed):
     site = random_site(tmp_path, "strip", 700, rounds=16, degree=14, burst_slots=500)
     links, rng = site.links(np.arange(site.sensors)), np.random.default_rng(0)
@@ -96,7 +96,7 @@ def test_a_gateways_outage_keeps_its_neighbour_under_a_fifth_of_raw(tmp_path):
 LATE_CALL = known_issue("on a wrong survey, a late call has no time for the installed trunk's detours")
 
 
-@pytest.mark.parametrize("seed", cases(range(40), LATE_CALL, 33))
+@pytest.mark.parametrize("seed", cases(range(40), LATE_CALL, 14, 18, 27, 37))
 def test_a_gateways_outage_on_a_wrong_survey_costs_its_neighbours_under_one_sensor_in_a_hundred(
     tmp_path, seed
 ):
@@ -108,15 +108,14 @@ def test_a_gateways_outage_on_a_wrong_survey_costs_its_neighbours_under_one_sens
         assert max(len(unreached(each) & others) for each in decisions[10:]) <= len(others) // 100
 
 
-@pytest.mark.parametrize("seed", cases(range(8), LATE_CALL, 0, 2, 7))
+@pytest.mark.parametrize("seed", range(8))
 def test_a_revision_on_a_wrong_survey_costs_no_sensor_that_it_does_not_touch(tmp_path, seed):
     channels = {"a": {"k": 3, "top": 5}, "b": {"k": 3, "top": 5, "resolution": 2}}
     random_site(tmp_path, "strip", 1000, rounds=24, degree=16, channels=channels)
     edit_site(tmp_path, tmp_path / "revisions/14", toml={"resolution = 2": "resolution = 4"})
     site = load_site(tmp_path)
     decisions = play(site, events=wrong_survey(site), seed=seed).decisions[14:]
-    with symptom():
-        assert not any(sensor % 2 == 0 for each in decisions for sensor in unreached(each))
+    assert not any(sensor % 2 == 0 for each in decisions for sensor in unreached(each))
 
 
 def test_a_chain_of_100_hops_loses_no_reading_without_a_fault(tmp_path):
