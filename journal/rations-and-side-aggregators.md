@@ -9,7 +9,7 @@ The worst-off sensor had not gained for two releases. I was to rotate without se
 
 **That guess was wrong.** In a day on an arm the 20 worst paid 30 for parcels, and about 12 for the receipts that climbed the trunk. One delivery cost a trunk node 18,000 µC,
 which is six rounds of its work. The bursts were mostly something else: a trunk node whose link was worse than measured paid 3,000 to 4,000 a round, and was left there for a whole shift.
-That adds 450 to its day. So schedules are cheap, and it pays to make *more* of them.
+That adds 450 to its day. So I took schedules to be cheap, and made *more* of them. [Whole days](#played) then showed that I had made too many.
 
 ## Rotating without new routes
 | design | arithmetic or evidence | verdict |
@@ -29,8 +29,11 @@ On paper, on the arm of seed 7202. Each row adds to those above it. A *poor* sea
 | None | 975 | 825 | 9 | 67 | 3.2 |
 | Steeper prices: e-fold in 20 µC, and 1 for one sensor in 60 | 815 | 729 | 9 | 158 | 4.5 |
 | A shift ends with a ration | 748 | 693 | 19 | 201 | 4.7 |
-| As kept: e-fold in 15 µC, 1 for one in 120, planned for 240 rounds, hops four times dearer | 738 | 699 | 18 | 126 | 4.3 |
+| E-fold in 15 µC, 1 for one in 120, planned for 240 rounds, hops four times dearer | 738 | 699 | 18 | 126 | 4.3 |
 | Side aggregators, where they pay | 706 | 670 | 18 | 122 | 3.7 |
+| **A ration of 160 in place of 110, only for the very worst off** | 740 | 681 | 15 | 121 | 3.7 |
+
+The last row was reckoned with 25 less of idle listening for all, which is added back here.
 
 - **Prices.** They had been gentle because steeper ones [lost when played](planned-prices.md). The second sweep of the cells has since made a poor seat much cheaper.
   Parcels, mends and the fallback keep the gentle prices, for which their tolls were tuned.
@@ -38,6 +41,7 @@ On paper, on the arm of seed 7202. Each row adds to those above it. A *poor* sea
   Hard workers now read their meters every 40 rounds, in place of 120.
 - **A ration grows with the cost of delivery.** On `field` the gateway's six neighbours pay 41,000 µC each for a schedule, so short shifts would cost them more than they spare.
 - **Side aggregators** also give better links on the trunk (1.15 tries against 1.19) and lower clusters. One for 130 sensors gains no more than one for 250, nor does a penalty on the trunk's own clusters.
+  Under fades there are none, as a further hop then costs its parent about as much as a cluster. That rests on arithmetic alone.
 - **A parent's receipt stands for its leaves.** That took a delivery's receipts from about 9,000 µC a trunk node to 1,700.
 - **The gateway's neighbours start at one level.** Each was expected to pay 300 more than a leaf, so those with dear readings were never used. On paper `steady`'s worst fell from 717 to 644, of which 24 is a cheaper delivery.
 
@@ -47,6 +51,48 @@ On `traffic` a plan is outdated about that often. Most notices then took seven c
 
 Now only the briefing is frozen. The old trunk follows the stations, and the new one begins with a plan that may cost one call. Tracing that showed two more faults. A briefing was lost in a reboot, though it had been confirmed.
 And a relay that was at work in its receiver's cell in every round never tried, so it never reported the hop, and the gateway kept to that way.
+
+## Played
+**No whole day shows a gain yet, and the rules as they now stand have had none.** All runs are single, and had a ration of 110 for any sensor above a price of 1.
+
+These are ledgers of the arm of seed 7202, which check no verdict. Cells are the worst and the 20 worst, so many rounds after the warm-up.
+
+| | 720 | 1,080 | 1,440 | 2,160, with the rain | of raw at 1,080 |
+|---|---|---|---|---|---|
+| Before | 1,544, 1,272 | 1,331, 1,093 | 1,269, 1,062 | 1,137, 1,032 | 14.6% |
+| Steeper prices alone (20 µC, one in 60) | 1,394, 1,158 | 1,168, 1,055 | | | 16.6% |
+| Steeper prices (15 µC, one in 60) and rations | 1,450, 1,133 | 1,422, 1,073 | 1,284, 1,001 | | 16.8% |
+| All but the thawed plan, on [less idle listening](idle-listening.md) and links that keep their frequencies | 1,139, 972 | | | | |
+| All, on the same | 1,122, 952 | 1,034, 855 | 960, 812 | 1,053, 870 | 15.0% |
+
+So the prices gave 40 to 60 where paper gave 100 or more, and cost two points of raw until the trunk's hops were made dearer. The last two rows cannot tell my part from the others'.
+
+Two whole days had the prices, rations, side aggregators and receipts, but neither of those other changes, and still the frozen plan. Every verdict was checked, and none was wrong.
+Both runs were paused for ten minutes near their ends. The earlier figures are of earlier releases, so other changes lie between them too.
+
+| | coverage | of raw | years | earlier, on that seed |
+|---|---|---|---|---|
+| `traffic` 7919 | 0.9995 | 15.0% | 5.2 | 0.9992, 16.3% and 5.4 |
+| `field` 7311 | 0.9991 | 12.1% | 5.8 | 0.9999, 14.2% and 7.4 |
+
+By their bursts of bytes they took about 21 and 14 schedules. On `field` five neighbours of the gateway paid 1,030 to 1,180 and nobody else over 760, so those five paid for shifts that were ended for the sake of others.
+On `traffic` the worst were the very largest hubs. On the arm such hubs paid 100 to 190 for parcels, and the 20 worst 93, against 30 before. Paper had charged a schedule only to the trunk, but every scarce hub carries it.
+
+Hence the two last changes. Only a sensor within 70 µC of the very worst ends a shift, and the ration is 160, or five times the reckoned downlink. On paper the first takes `steady` from 15 shifts to 11, and leaves `traffic` as it was.
+The second follows the ledger against paper, which still prefers 110 by 6 µC at the 20 worst if a schedule costs four times as much.
+
+| short runs, before and after | rounds | the worst, the 20 worst | of raw | coverage |
+|---|---|---|---|---|
+| `shallow` 7201 | 240 to 720 | 1,377, 1,124; 1,325, 1,087 | 23.1%; 22.8% | 0.99988; 0.99989 |
+| An arm of `steel-fades` 7201, still with side aggregators | 240 to 480 | 3,637, 2,747; 2,852, 2,342 | 19.0%; 21.0% | 0.9992; 0.9991 |
+
+Both rows have the other changes on either side, and a few later ones only after.
+
+## What to try next
+- **Play whole days of the rules as they stand,** against a ration that is never used up. If `field` is still short of its earlier life, its ring is paying for schedules.
+- **Spare the largest hubs the parcels.** A busy relay's toll for wear is cut to two fifths with the rest of its cost, so parcels stay on it.
+- **Shorter routes.** Helpers are three fifths of a schedule's bytes. Naming them by their places in the list of neighbours would save about a seventh of all, if both ends can agree on that list.
+- **Longer shifts in an old mesh.** Over years any shift of up to a day wears the hubs evenly, and would make delivery nearly free. Only a life that is projected from one day needs short ones.
 
 ## What failed
 | tried on paper | outcome |
