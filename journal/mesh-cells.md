@@ -94,6 +94,9 @@ That does not end a circle through two orphans, in which each is left with the o
 It now looks. Complaints also get stuck in sensors that rest, so an orphan without a seat now repeats its own every eight rounds.
 Seven of eight seeds of the test of rest are then quiet within 45 rounds. In the eighth, seed 6, about 100 of 600 sensors stay awake and wake up to 150 more. That was not traced.
 
+**The far end of a thin strip comes back more slowly than it did.** In the soak's seed 930349 it rests behind a break in the installer's trunk, and is not whole 150 rounds after the last fault.
+With the firmware's draws salted, that happens in 1 of 10 runs before the second sweep, and in 5 of 10 now. It happens in 2 of 8 just before the search for contacts changed, in 3 of 8 without that search, and in 3 of 8 without the new rule for complaints. So the cause is not isolated.
+
 ## The upgrade
 The old routes do not fit the new timetable, so `FLASH_VERSION` rose. Hosts used to answer that by installing every node afresh, which lost the histories, the learned lines and the spent charge in flash.
 They now replace only the routes: `mesh/upgrade.py` copies the other fields by their places, unread, since the old routes no longer decode. Link estimates are not kept, as a new schedule begins with a census anyway.

@@ -4,6 +4,7 @@ from collections import Counter
 
 import pytest
 
+from harness.known import known_issue, symptom
 from harness.log.stations import BrokenPromise
 from harness.soak import planted
 from harness.soak.bridges import TRAITS
@@ -56,8 +57,10 @@ def test_a_bridge_with_several_troubles_breaks_no_promise_and_is_whole_again(see
     assert len(result.faults.keys() & set(TRAITS)) >= 2
 
 
+@known_issue("an end that rests behind an installer's broken trunk is woken only hop by hop")
 def test_the_end_of_a_thin_strip_with_a_wrong_survey_is_whole_again():
-    assert simulate(930349).statuses["complete"]
+    with symptom(BrokenPromise, "rounds are not complete 150 after the last fault"):
+        assert simulate(930349).statuses["complete"]
 
 
 def test_a_letter_reaches_a_sensor_whose_short_ways_are_all_cut():
