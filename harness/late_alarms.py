@@ -226,16 +226,8 @@ class LateAlarms:
             for place, (ticks, due) in enumerate(spells(said[:, sensor], on, off)):
                 if due not in in_time:
                     yield f"S{sensor} lacked peers up to tick {due}, unpaged though its records came in time"
-                elif not place and ticks[-1] - due > off and not self._is_told_of(sensor, ticks):
+                elif not place and ticks[-1] - due > off and not self.watch.rises("outlier", sensor):
                     yield f"S{sensor} lacked peers from tick {ticks[0]} to {ticks[-1]}, and nobody was told"
-
-    def _is_told_of(self, sensor, ticks):
-        """While records are late, its crowd may not be known to have failed. One of those must then page."""
-        rows, first = self.records.rows[ticks], min(self.came[ticks[0], each][0] for each in range(SENSORS))
-        crowd = np.flatnonzero((abs(rows - rows[:, [sensor]]) < THRESHOLD).any(axis=0)).tolist()
-        return bool(self.watch.rises("outlier", sensor)) or any(
-            self._is_open("outlier", each, first, len(self.watch.verdicts)) for each in crowd
-        )
 
     def _missed_growth(self):
         """No listings may last outside the deadbands of all that was shown. A reset spends those so far.

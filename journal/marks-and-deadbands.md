@@ -97,3 +97,9 @@ Of 1,760 fresh seeds after that, one fails, and the check was left as it is. In 
 ## One place
 A live station's watcher had a tracker of its own until the index first told it whom to watch. It now keeps the list that the mesh holds. In lockstep the wall clock would decide when the
 index's list arrived, and a run would not repeat. There one tracker stands in for the index, where the watcher and the fetches had one each.
+
+## Two of those widenings were wrong
+
+A review replayed the seeds. Where a page of any other member of a crowd excused a hidden one, hangers that had failed for 40 to 106 rounds never got an alarm.
+On 77 fresh crowded seeds, 3 of 213 lasting failures went so. The check demands the member's own alarm again, and six seeds are marked as a known issue.
+The widening for growth that is proved after a reset is also slightly weaker than the manual: of 1,506 pages that were erased in turn, the check catches 507, where it caught 514.

@@ -57,5 +57,7 @@ def test_a_lossy_chain_does_not_decay(tmp_path):
     decisions = played(
         random_site(tmp_path, "chain", 100, degree=4, loss=0.4, rounds=300), rounds=170
     ).decisions
+    covered = sum(each.covered for each in decisions[100:])
+    assert covered > 0.75 * 100 * 70  # The open fault costs less. One that has been mended left 28%.
     with symptom():
-        assert sum(each.covered for each in decisions[100:]) > 0.9 * 100 * 70
+        assert covered > 0.9 * 100 * 70
