@@ -65,7 +65,7 @@ These are ledgers of the arm of seed 7202, which check no verdict. Cells are the
 | All but the thawed plan, on [less idle listening](idle-listening.md) and links that keep their frequencies | 1,139, 972 | | | | |
 | All, on the same | 1,122, 952 | 1,034, 855 | 960, 812 | 1,053, 870 | 15.0% |
 
-So the prices gave 40 to 60 where paper gave 100 or more, and cost two points of raw. Most of those are back in the last row, for a reason that I did not isolate. The last two rows cannot tell my part from the others'.
+So the prices gave 40 to 60 where paper gave 100 or more, and cost two points of raw. Most of those are back in the last row, for a reason that I did not isolate. At 2,520 rounds, where it was stopped, the last row had 967 and 818, against 1,046 and 977. The last two rows cannot tell my part from the others'.
 
 Two whole days had the prices, rations, side aggregators and receipts, but neither of those other changes, and still the frozen plan. Every verdict was checked, and none was wrong.
 Both runs were paused for ten minutes near their ends. The earlier figures are of earlier releases, so other changes lie between them too.
