@@ -94,13 +94,13 @@ class MeshFaults:
                 self.events += [(stop, action, *each, frequencies) for each in mended]
 
     def _as_surveyed(self, a, b):
-        """The links that these ends name, with their losses."""
-        losses = self._scenario.losses
+        """The links that these ends name, with their losses. Those that revisions add have the usual one."""
+        losses, usual = self._scenario.losses, (a, b, self._scenario.loss)
         if not self._scenario.bridge:
-            return [(a, b, self._scenario.loss)]
+            return [usual]
         if b is not None:
             return [(a, b, losses[min(a, b), max(a, b)])]
-        return [(*link, loss) for link, loss in losses.items() if a is None or a in link]
+        return [usual, *((*link, loss) for link, loss in losses.items() if a is None or a in link)]
 
     def _wander(self):
         """To the end of the run, some of the spare links get better or worse in every round."""

@@ -9,6 +9,7 @@ from harness.log.stations import BrokenPromise
 from harness.soak import planted
 from harness.soak.bridges import TRAITS
 from harness.soak.revisions import KINDS
+from harness.soak.scenario import Scenario
 from harness.soak.simulation import simulate
 
 QUICK = {"stormy_rounds": 16, "speed": 10, "round_seconds": 30}
@@ -55,6 +56,17 @@ def test_revisions_that_once_stranded_sensors(seed, fixed):
 def test_a_bridge_with_several_troubles_breaks_no_promise_and_is_whole_again(seed):
     result = simulate(seed, **QUICK | {"bridge": True})
     assert len(result.faults.keys() & set(TRAITS)) >= 2
+
+
+def test_the_faults_of_a_bridge_end_also_on_the_links_that_a_revision_adds():
+    scenario = Scenario(772007, revisions=1, bridge=True)
+    added = dict.fromkeys(scenario.script.plans[-1].links.keys() - scenario.losses.keys(), scenario.loss)
+    struck = False
+    for _, action, *rest in scenario.faults.events:
+        for link in added if action == "link_loss" else ():
+            if {*rest[:2]} <= {*link, None}:
+                added[link], struck = rest[2], struck or rest[2] == 1
+    assert struck and set(added.values()) == {scenario.loss}
 
 
 @known_issue("an end that rests behind an installer's broken trunk is woken only hop by hop")
