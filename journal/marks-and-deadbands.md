@@ -103,3 +103,28 @@ index's list arrived, and a run would not repeat. There one tracker stands in fo
 A review replayed the seeds. Where a page of any other member of a crowd excused a hidden one, hangers that had failed for 40 to 106 rounds never got an alarm.
 On 77 fresh crowded seeds, 3 of 213 lasting failures went so. The check demands the member's own alarm again, and six seeds are marked as a known issue.
 The widening for growth that is proved after a reset is also slightly weaker than the manual: of 1,506 pages that were erased in turn, the check catches 507, where it caught 514.
+
+## Failure is judged in hindsight
+
+Five of the six marked seeds had one cause. Each verdict was judged once, by the failures that were known when it came. A failure that was proved afterwards changed nothing,
+so the crowd's later readings stayed sound, its spells ended, and its members were peers again for good.
+
+| option | why it lost |
+|---|---|
+| Count uncertain failures too | In a group of k + 1 twins, a late logger makes all of them fail, and its records can then disprove none. A reversed backlog still hides a member |
+| A sensor is no peer while it reads at its mark | It finds lasting damage only, and changes which round pages when records come in time |
+| Read the verdicts from the log again | Forecasts and backtests have no log, and late verdicts lie in it in any order |
+| Keep all values of the last rounds | 6,000 sensors fill 0.5 MB in a few rounds, and each day's checkpoint goes into the log |
+| **Keep the small crowds, and judge them again** | Chosen |
+
+These were reasoned, and only the last was built. A reading can be hidden only in a crowd that could lose all but k of its members, and at most a quarter of a channel are ever left out.
+A large site with one crowd and single outliers therefore keeps nothing. When a late verdict widens the instants at which a sensor had failed, those that are kept are asked again, until nothing more is listed.
+Each part was needed for a case of its own:
+
+- **A reset keeps the past.** In seed 9520019 two members were reset while their failures were uncertain, and the proof came later.
+- **A spell whose value stands has no end,** for late verdicts. Otherwise a backlog that comes after the kept readings have gone hides lasting damage for ever.
+- **Any certain, serious listing proves a spell.** A mark that was made during a logger's outage stayed uncertain, so its sensor never stopped being a peer. This also held without late records.
+
+The sixth seed, 1112059, was on a mesh. Slight, certain damage came late, and lay in the deadband of a false, uncertain mark that followed it. Such a mark now excuses earlier, certain readings only within d.
+
+The check of late records is unchanged. On 16 crowded seeds the late deliveries paged 328 times, where they had paged 325 times and the same records in time page 330 times.

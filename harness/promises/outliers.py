@@ -66,8 +66,9 @@ class Reading(NamedTuple):
         slopes = {each.truth.per_kelvin[self.sensor] for each in (self, other)}
         return self.unit == other.unit and len(slopes) == 1
 
-    def has_in_deadband(self, other):
+    def has_in_deadband(self, other, is_earlier=False):
         deadband = max(4 * self.d, self.distance / 2 * self.certain)
+        deadband = self.d if is_earlier and other.certain and not self.certain else deadband
         if other.truth is self.truth:
             return abs(other.value - self.value) < deadband
         if self.is_like(other):
@@ -104,6 +105,10 @@ class Course:
         """Of the last spell."""
         return [self.readings[at] for at in self._spells(off)[-1] if at in self.marked]
 
+    def listings(self, off):
+        """Of the last spell."""
+        return [self.readings[at] for at in self._spells(off)[-1] if self.readings[at]]
+
     def _spells(self, off):
         spells, quiet = [[]], 0
         for at, reading in enumerate(self.readings):
@@ -119,7 +124,7 @@ class Course:
             marks = [at for at in spell if at in self.marked]
             for at in spell:
                 mark, own = [each for each in marks if each <= at][-1:] or marks[:1], self.readings[at]
-                if own and not any(self.readings[each].has_in_deadband(own) for each in mark):
+                if own and not any(self.readings[each].has_in_deadband(own, at < each) for each in mark):
                     count, news = count + 1, [*news[-on:], at]
                 else:
                     count = max(count - 1 / 2, 0)
@@ -209,8 +214,10 @@ class Outliers:
 
     def _has_failed(self, sensor, truth):
         course, off = self.courses.get(sensor), truth.alarms["off_rounds"]
-        marks = course.marks(off) if course and course.quiet < off and truth.in_use[sensor] else []
-        return any(each.certain and each.is_serious(truth) for each in marks)
+        if not (course and course.quiet < off and truth.in_use[sensor]):
+            return False
+        is_proved = any(each.certain and each.is_serious(truth) for each in course.listings(off))
+        return is_proved and any(each.is_serious(truth) for each in course.marks(off))
 
     def _mark(self, mark, number):
         if (case := self.cases.get(mark.sensor)) is None:

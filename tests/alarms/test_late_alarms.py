@@ -7,7 +7,6 @@ import pytest
 from msgspec.structs import replace
 
 from harness.hangers import acknowledge_all
-from harness.known import cases, known_issue, symptom
 from harness.late_alarms import LateAlarms
 from harness.web.alarms import post
 from harness.web.fake import START, decide, served
@@ -368,21 +367,25 @@ def test_growth_after_a_page_that_showed_a_small_distance_rises(tmp_path, seed):
     assert LateAlarms(tmp_path, seed).breaches() == []
 
 
-HIDDEN = 556069, 1112059, 9500012, 9500116, 9500182, 9520019
-
-
 @pytest.mark.parametrize(
     "seed",
-    cases(
-        [9400003, 9400005, 9400031, 9520066, 9530092, 10510110, *HIDDEN],
-        known_issue("while records are late, the failed members still count as its peers"),
-        *HIDDEN,
-    ),
+    [
+        9400003,
+        9400005,
+        9400031,
+        9520066,
+        9530092,
+        10510110,
+        556069,
+        1112059,
+        9500012,
+        9500116,
+        9500182,
+        9520019,
+    ],
 )
 def test_members_that_fail_alike_hide_no_other_in_whatever_order_their_records_come(tmp_path, seed):
-    breaches = LateAlarms(tmp_path, seed, crowded=True).breaches()
-    with symptom():
-        assert breaches == []
+    assert LateAlarms(tmp_path, seed, crowded=True).breaches() == []
 
 
 def test_the_check_of_late_records_finds_a_member_that_a_failed_crowd_hides(tmp_path, monkeypatch):

@@ -63,6 +63,41 @@ def test_a_member_that_fails_to_where_a_failed_crowd_reads_raises_an_alarm(tmp_p
     assert Feed(tmp_path).play(rows) == [(7, SLACK), *((22, each) for each in FIVE), (47, 20)]
 
 
+@pytest.mark.parametrize("order", ["forwards", "backwards", "shuffled"])
+def test_a_brief_failure_in_a_failed_crowd_raises_an_alarm_in_whatever_order_a_backlog_comes(tmp_path, order):
+    feed, rows, ticks = Feed(tmp_path), bridge(90), [*range(1, 70)]
+    rows[5:60, FIVE], rows[30:40, SLACK] = 4000, 4000
+    feed.play(rows[:1])
+    feed.play(rows[1:70], range(HANGERS))
+    feed.play(rows[70:])
+    shuffled = random.Random(1).sample(ticks, len(ticks))
+    for tick in {"forwards": ticks, "backwards": ticks[::-1], "shuffled": shuffled}[order]:
+        feed.late(tick, rows[tick])
+    assert {sensor for _, sensor in feed.rises} == {*FIVE, SLACK}
+
+
+@pytest.mark.parametrize("kept_bytes", [2**19, 6000], ids=["kept", "no longer kept"])
+def test_a_member_that_joined_a_crowd_before_its_failure_was_known_alarms(tmp_path, monkeypatch, kept_bytes):
+    monkeypatch.setattr("oddspan.alarms.failures._KEPT_BYTES", kept_bytes)
+    feed, rows = Feed(tmp_path), bridge(110)
+    rows[5:, FIVE], rows[20:, SLACK] = 4000, 4000
+    feed.play(rows[:1])
+    feed.play(rows[1:20], range(HANGERS))
+    assert feed.play(rows[20:100]) == []
+    for tick in range(1, 20):
+        feed.late(tick, rows[tick])
+    feed.play(rows[100:])
+    assert {sensor for _, sensor in feed.rises} == {*FIVE, SLACK}
+
+
+def test_failures_that_paged_during_a_loggers_outage_hide_no_other_once_it_is_back(tmp_path):
+    feed, rows = Feed(tmp_path), bridge(50)
+    rows[5:, FIVE], rows[30:, SLACK] = 4000, 4000
+    feed.play(rows[:1])
+    feed.play(rows[1:20], range(HANGERS, SENSORS))
+    assert feed.play(rows[20:]) == [*((7, each) for each in FIVE), (32, SLACK)]
+
+
 def test_a_failed_crowd_that_is_mended_can_be_reset_and_then_rises_no_more(tmp_path):
     """The deck has only k + 1 gauges that read, so each is the others' peer."""
     feed, rows = Feed(tmp_path), bridge(60)
@@ -157,7 +192,7 @@ def test_the_second_query_lists_what_a_plain_count_of_peers_does(tmp_path, seed)
         last |= {s: (tick, row[s]) for s in range(SENSORS) if s not in gone}
         known = {s: value for s, (then, value) in last.items() if tick - then <= 3}
         outliers, verdict = feed.panel.tracker.outliers, feed.verdict(tick, row, gone)
-        failed = {s for s in outliers.cases if outliers._has_failed(s, tick, feed.log.site)}
+        failed = {s for s in outliers.cases if outliers._has_failed(s, feed.log.site)}
         peers = {s: value for s, value in known.items() if s not in failed or 4 * len(failed) > len(known)}
         apart = {each.sensor for each in verdict.channels[0].threshold if each.certain}
         for sensor in (each for each in range(SENSORS) if each not in gone):

@@ -202,6 +202,11 @@ class Placement(NamedTuple):
         """It has every reading that the other verdicts on its instant have had."""
         return self.earlier is None or not without(self.earlier.read, self.own.read)
 
+    def again(self, instant: int, sensors: Ranges) -> "Placement":
+        """That of a second look at these sensors' readings of any instant."""
+        own = Covered(self.own.clock, sensors, sensors, sensors)
+        return Placement(instant, True, own, own, [], [], self.chronology)
+
     def news(self, listed: Ranges, aspect: Aspect) -> Ranges:
         """Those whose readings no other verdict has had. So a reading counts once."""
         return without(listed, without(self.earlier.of(aspect), self.rivals)) if self.earlier else listed

@@ -204,14 +204,10 @@ class Course(Struct, omit_defaults=True):
         """Whether the spell of its last mark has."""
         return self.last_mark is not None and (self.quiet >= off or not self.marks)
 
-    def marks_at(self, instant: int, off: int) -> list[ListedReading]:
-        """Those of the spell in which that instant lies."""
-        if self.began <= instant and self.quiet < off:
-            return self.marks
-        if not self.listings or instant > self.listings[-1].instant:
-            return []
-        spells = (each for each in self.spells(off) if each[0].instant <= instant <= each[-1].instant)
-        return [each for each in next(spells, []) if each.is_mark]
+    def stands_at(self, value: int, revision: int) -> bool:
+        """Whether that is the value of its last listing."""
+        last = self.listings[-1]
+        return revision == last.revision and abs(value - last.value) < _SAME_SHARE * self.terms[revision].band
 
     def spells(self, off: int) -> Iterator[list[ListedReading]]:
         starts = [index for index, each in enumerate(self.listings) if each.quiet >= off or not index]
@@ -268,7 +264,9 @@ class Course(Struct, omit_defaults=True):
         self.terms = {each: self.terms[each] for each in sorted(used)} | {revision: terms}
 
     def _is_news(self, own: ListedReading, mark: ListedReading | None) -> bool:
-        return not (mark and self.covers(mark, own)) and not self.is_refuted(own)
+        is_doubted = mark and own.certain and not mark.certain and own.instant < mark.instant
+        is_covered = mark and self.covers(mark, own, _SAME_SHARE if is_doubted else 1)
+        return not is_covered and not self.is_refuted(own)
 
     def _first_news(self, rule: Delays) -> News | None:
         """The count as it stood tells of its last listing, as what it has forgotten may have a part."""

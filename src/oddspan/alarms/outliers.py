@@ -8,7 +8,7 @@
 4. In a channel that awaits a revision's letters, an uncertain listing counts as a missing reading.
 """
 
-from collections.abc import Container
+from collections.abc import Container, Iterable
 from functools import partial
 from typing import Final, NamedTuple
 
@@ -18,6 +18,16 @@ from msgspec import Struct, field
 from oddspan.alarms import peers
 from oddspan.alarms.chronology import Chronology, Placement
 from oddspan.alarms.events import AlarmId, Rise, StoredAlarm, StoredReading, StoredSample
+from oddspan.alarms.failures import (
+    DEADBAND,
+    FOR_EVER,
+    SERIOUS,
+    Hindsight,
+    JudgedCrowds,
+    failures_of,
+    has_failed,
+    is_serious,
+)
 from oddspan.alarms.latch import Condition, LatchNews, Observation, OperatorState
 from oddspan.alarms.letters import AwaitedUpdates
 from oddspan.alarms.marks import Changed, Course, Courses, ListedReading, News, Terms
@@ -37,14 +47,11 @@ from oddspan.alarms.samples import (
 from oddspan.alarms.stretches import common, is_among, union, without
 from oddspan.alarms.tracks import Delays
 from oddspan.log.decision import PEAKS, Decision, Ranges, members, ranges
+from oddspan.settings.schema import Channel
 from oddspan.site.model import Site, ranges_of
 
 DISPROVED: Final = "a fuller verdict has disproved the listings that raised it"
 NOT_BACK: Final = "was not known to be back when its spell ended, so others may have failed alike"
-DEADBAND: Final = 4
-"""In thresholds. With less, noise at the threshold raises alarms again and again."""
-SERIOUS: Final = 2
-"""In thresholds. With less, sound gauges that traffic lists page twice, and deprive others of their peers."""
 _LEAP_ROUNDS: Final = 120
 """After a leap, the value from before it is kept for so long. A load can hide damage for a while."""
 _PRESENT: Final = Observation(Condition.PRESENT)
@@ -84,7 +91,11 @@ class OutlierEvidence(NamedTuple):
     decision: Decision
     """Behind a feed, with the lists of `peers.py`."""
     among_failed: set[int]
+    crowds: dict[int, peers.SmallCrowds]
     values: Table
+    failed: dict[int, Ranges]
+    """For a late one, as it was known until then."""
+    latest: Site
 
 
 class OutlierAlarms(Struct, omit_defaults=True):
@@ -95,18 +106,25 @@ class OutlierAlarms(Struct, omit_defaults=True):
     last: Samples = field(default_factory=Samples)
     """A feed's latest values."""
     letters: AwaitedUpdates = field(default_factory=AwaitedUpdates)
+    hindsight: Hindsight = field(default_factory=Hindsight)
 
     def read(
-        self, decision: Decision, site: Site, latest: Site, instant: int, round: int, late: bool
+        self, decision: Decision, site: Site, latest: Site, instant: int, round: int, late: Chronology | None
     ) -> OutlierEvidence:
-        """Call this before `take`. `round` is the last."""
+        """Call this before `take`. `round` is the last. A `late` verdict comes with what has gone before."""
         values = table_of(decision, site, instant, round, decision.time_ms if late else None)
         if not peers.has_every_value(decision, values.shape[1], site):
-            return OutlierEvidence(decision, set(), values)
-        failed = [sensor for sensor in self.cases if self._has_failed(sensor, instant, site)]
+            return OutlierEvidence(decision, set(), {}, values, {}, latest)
+        if late:
+            known = self._failures(
+                [*self.cases, *(each.sensor for each in self.hindsight.reset)], latest, late
+            )
+            failed = _failed_at(instant, known, site)
+        else:
+            known, failed = {}, [sensor for sensor in self.cases if self._has_failed(sensor, site)]
         compared = peers.compared(decision, values, self.last.table, instant, failed, site, latest)
         self.last.put(values)
-        return OutlierEvidence(*compared, values)
+        return OutlierEvidence(*compared, values, known, latest)
 
     def take(
         self,
@@ -136,9 +154,13 @@ class OutlierAlarms(Struct, omit_defaults=True):
             if listed[sensor].certain and not (case := self.cases[sensor]).certain and not case.disproved:
                 case.certain = True
                 news.confirmed.append(case.alarm)
-        for sensor, course, found in self.courses.news(rule):
-            for each in found:
-                self._page(sensor, course, each, at, round, heed, news)
+        if at.is_fuller:
+            self.hindsight.keep(JudgedCrowds(at.instant, site.revision, time_ms, verdict.crowds), rule.off)
+        changed = self._page_news(rule, at, round, heed, news) | taken.listed
+        if at.late and self.hindsight.judged:
+            self.hindsight.prove(listed, site)
+            while found := self._judge_again(verdict.failed, changed, verdict.latest, at):
+                changed = self._page_news(rule, at, round, heed, news) | found
         for sensor in sorted(taken.overruled & self.cases.keys()):
             case = self.cases[sensor]
             if not (case.is_proved or case.disproved or self.courses.of[sensor].has_marks):
@@ -211,9 +233,19 @@ class OutlierAlarms(Struct, omit_defaults=True):
         (course := self.courses.of[alarm.sensor]).end()
         self.cases[alarm.sensor].closed = course.last_mark
 
-    def drop(self, alarm: AlarmId, instant: int) -> None:
+    def drop(self, alarm: AlarmId, instant: int, chronology: Chronology) -> None:
+        self.hindsight.end(alarm.sensor, self.courses.of[alarm.sensor], instant, chronology)
         self.calm.put(column_of(alarm.sensor, instant, self.cases.pop(alarm.sensor).latest))
         self.courses.clear(alarm.sensor)
+
+    def _page_news(
+        self, rule: Delays, at: Placement, round: int, heed: OperatorState, news: LatchNews
+    ) -> set[int]:
+        """Returns the sensors whose courses had changed."""
+        for sensor, course, found in (changed := self.courses.news(rule)):
+            for each in found:
+                self._page(sensor, course, each, at, round, heed, news)
+        return {sensor for sensor, _, _ in changed}
 
     def _page(
         self,
@@ -275,11 +307,44 @@ class OutlierAlarms(Struct, omit_defaults=True):
             elif case.is_astray:
                 news.unseen.append(case.alarm)
 
-    def _has_failed(self, sensor: int, instant: int, site: Site) -> bool:
-        """Whether that instant is in a spell that is certain to be serious, even if that has ended since."""
-        course = self.courses.of[sensor]
-        marks = course.marks_at(instant, site.alarms.off_rounds) if sensor < site.sensors else []
-        return any(each.certain and _is_serious(each, course, sensor, site) for each in marks)
+    def _has_failed(self, sensor: int, site: Site) -> bool:
+        course, off = self.courses.of[sensor], site.alarms.off_rounds
+        return sensor < site.sensors and has_failed(course, off, _channel(sensor, site))
+
+    def _failures(self, sensors: Iterable[int], site: Site, chronology: Chronology) -> dict[int, Ranges]:
+        """By sensor, the instants at which it is known to have failed.
+
+        Readings that are no longer kept cannot be judged again. So they end no failure whose value stands.
+        """
+        found: dict[int, Ranges] = {sensor: [] for sensor in sensors}
+        failures = [each for each in self.hindsight.reset if each.sensor in found]
+        for sensor in found.keys() & self.cases.keys():
+            course, latest = self.courses.of[sensor], self.cases[sensor].latest
+            own = [*failures_of(sensor, course, site.alarms.off_rounds, _channel(sensor, site), chronology)]
+            failures += own
+            if own and own[-1].first == course.began and course.stands_at(latest.value, latest.revision):
+                failures[-1] = own[-1]._replace(stop=FOR_EVER)
+        for sensor, first, stop, _ in (each for each in failures if each.is_proved):
+            found[sensor] = union(found[sensor], [(first, stop)])
+        return found
+
+    def _judge_again(
+        self, failed: dict[int, Ranges], changed: set[int], site: Site, at: Placement
+    ) -> set[int]:
+        """Wherever the `changed` sensors have now failed too. Returns those that are newly listed."""
+        now, rule = self._failures(changed, site, at.chronology), _delays(site)
+        instants = union(*(without(own, failed.get(sensor, [])) for sensor, own in now.items()))
+        failed |= now
+        found = set[int]()
+        for judged in self.hindsight.judged_at(instants):
+            instant, then = judged.instant, under(site, judged.revision)
+            listed = {
+                each.sensor: ListedReading(instant, *each[1:], judged.revision, judged.time_ms)
+                for each in peers.apart_in(judged.crowds, _failed_at(instant, failed, then), then)
+            }
+            again = at.again(instant, ranges(listed))
+            found |= self.courses.take(listed, [], again, rule, partial(_terms, site=then)).listed
+        return found
 
     def _observe(
         self,
@@ -332,8 +397,16 @@ def _delays(site: Site) -> Delays:
     return Delays(site.alarms.on_rounds, site.alarms.off_rounds, "judged", "judged")
 
 
+def _channel(sensor: int, site: Site) -> Channel:
+    return site.channels[site.channel_of[sensor]]
+
+
 def _terms(sensor: int, site: Site) -> Terms:
-    return Terms.of(sensor, site, DEADBAND * (site.channels[site.channel_of[sensor]].threshold_steps or 1))
+    return Terms.of(sensor, site, DEADBAND * (_channel(sensor, site).threshold_steps or 1))
+
+
+def _failed_at(instant: int, failed: dict[int, Ranges], site: Site) -> list[int]:
+    return [sensor for sensor, own in failed.items() if sensor < site.sensors and is_among(instant, own)]
 
 
 def _pages(alarm: AlarmId, heed: OperatorState, news: LatchNews) -> bool:
@@ -341,18 +414,15 @@ def _pages(alarm: AlarmId, heed: OperatorState, news: LatchNews) -> bool:
     return heed.has_set_aside(alarm) and not any(rise.alarm == alarm for rise in news.rises)
 
 
-def _is_serious(mark: ListedReading, course: Course, sensor: int, site: Site) -> bool:
-    """Under its own threshold and under this one, which a revision may have raised for good reason."""
-    terms, channel = course.terms[mark.revision], site.channels[site.channel_of[sensor]]
-    now = (channel.threshold_steps or 0) * channel.resolution if channel.unit == terms.unit else 0
-    return mark.distance >= SERIOUS * max(terms.band / DEADBAND, round(now / terms.resolution))
-
-
 def _is_astray(
     case: OutlierCase, course: Course, spell: list[ListedReading], site: Site, chronology: Chronology
 ) -> bool:
     sensor, last = case.alarm.sensor, spell[-1]
-    if not (serious := [each for each in spell if each.is_mark and _is_serious(each, course, sensor, site)]):
+    if not (
+        serious := [
+            each for each in spell if each.is_mark and is_serious(each, course, _channel(sensor, site))
+        ]
+    ):
         return False
     if not any(each.certain for each in serious):
         channel = ranges_of(site.channel_of == site.channel_of[sensor])
@@ -371,7 +441,7 @@ def _release(sensor: int, site: Site) -> str | None:
         return "its sensor is retired"
     if is_among(sensor, site.relays):
         return "its sensor is only a relay now"
-    if site.channels[site.channel_of[sensor]].threshold_steps is None:
+    if _channel(sensor, site).threshold_steps is None:
         return "its channel has no threshold now"
     return None
 

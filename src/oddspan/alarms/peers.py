@@ -5,14 +5,15 @@ channel's other sensors, each at its latest reading within `carry_seconds`, or w
 that is longer. So gauges that report in turn are compared, and a late logger leaves nobody without twins.
 
 Failed members must not hide one another. So sensors in a serious spell are no peers, unless they are over a
-quarter of the channel. So many are more likely a wrong threshold.
+quarter of the channel. So many are more likely a wrong threshold. `failures.py` says which they are.
 """
 
+from collections.abc import Iterator
 from functools import lru_cache
 from typing import Final, NamedTuple
 
 import numpy as np
-from msgspec import structs
+from msgspec import Struct, structs
 from numpy.typing import NDArray
 
 from oddspan.alarms.samples import INSTANT, SENSOR, VALUE, Table, steps_under
@@ -26,11 +27,38 @@ _MOST_FAILED: Final = 1 / 4
 Steps = NDArray[np.float64]
 
 
+class ChannelReadings(NamedTuple):
+    """Some or all of those that one verdict has, or carries."""
+
+    sensors: NDArray[np.intp]
+    values: Steps
+    is_asked: NDArray[np.bool_]
+    """The others can only be peers."""
+    known: int
+    """How many the whole channel has."""
+    lacking: int
+    """How many of its sensors were unreached."""
+
+
+class SmallCrowds(Struct, array_like=True):
+    """The `ChannelReadings` that failed members could be hiding, and those next to them."""
+
+    data: bytes
+    known: int
+    lacking: int
+
+    @property
+    def table(self) -> Table:
+        return np.frombuffer(self.data, "<i8").reshape(3, -1)
+
+
 class Compared(NamedTuple):
     decision: Decision
     """With the threshold lists of the second query."""
     among_failed: set[int]
     """Those that it lists only because the sensors near them are no peers."""
+    crowds: dict[int, SmallCrowds]
+    """By channel."""
 
 
 def has_every_value(decision: Decision, values: int, site: Site) -> bool:
@@ -52,29 +80,67 @@ def compared(
     last = last.take(np.flatnonzero(~is_read[last[SENSOR]]), axis=1)
     last = last[:, abs(instant - last[INSTANT]) <= _carry_rounds(site)[last[SENSOR]]]
     steps[last[SENSOR]], steps[own[SENSOR]] = steps_under(last, site, latest), own[VALUE]
-    channels, among_failed = [*decision.channels], set[int]()
+    channels, among_failed, crowds = [*decision.channels], set[int](), {}
     for index, (channel, sensors) in enumerate(zip(site.channels, _members(site), strict=True)):
-        is_known = ~np.isnan(steps[sensors])
-        is_peer = is_known & ~is_failed[sensors]
-        if is_failed[sensors].sum() > _MOST_FAILED * is_known.sum() or is_peer.sum() <= channel.k:
-            is_peer = is_known
-        is_same = (is_peer == is_read[sensors]).all() and (is_peer == is_known).all()
-        if channel.threshold_steps is None or is_same or is_peer.sum() <= channel.k:
+        if channel.threshold_steps is None:
             continue
+        sensors, lacking = sensors[~np.isnan(steps[sensors])], int(is_unreached[sensors].sum())
         values, k, d = steps[sensors], channel.k, channel.threshold_steps
-        peers = np.sort(values[is_peer])
-        suspects = np.flatnonzero(is_read[sensors] & (~is_peer | _is_sparse(values, peers, k, d)))
-        near = _company(values[suspects], peers, d) - is_peer[suspects]
-        apart, is_certain = suspects[near < k], near[near < k] + is_unreached[sensors].sum() < k
-        columns = sensors[apart], values[apart], _distances(values[apart], peers, k + is_peer[apart])
-        rows = zip(*np.array(columns, np.int64).tolist(), is_certain.tolist(), strict=True)
-        listed = {each.sensor: each for each in map(StepOutlier._make, rows)}
+        whole = ChannelReadings(sensors, values, is_read[sensors], len(sensors), lacking)
+        if small := _small_crowds(whole, k, d):
+            crowds[index] = small
+        is_peer = ~is_failed[sensors]
+        if not _may_leave_out(int(is_failed[sensors].sum()), len(sensors), k):
+            is_peer[:] = True
+        if (is_peer.all() and whole.is_asked.all()) or len(sensors) <= k:
+            continue
+        listed = {each.sensor: each for each in _apart(whole, is_peer, k, d)}
         proved = {each.sensor: each for each in channels[index].threshold if each.certain}
         channels[index] = ChannelVerdict(False, [*(listed | proved).values()], [], channels[index].beyond)
-        if doubtful := [at for at in apart.tolist() if sensors[at] not in proved]:
-            company = _company(values[doubtful], np.sort(values[is_known]), d) - 1
-            among_failed.update(sensors[doubtful][company >= k].tolist())
-    return Compared(structs.replace(decision, channels=channels), among_failed)
+        if doubtful := [sensor for sensor in listed if sensor not in proved]:
+            company = _company(steps[doubtful], np.sort(values), d) - 1
+            among_failed.update(np.array(doubtful)[company >= k].tolist())
+    return Compared(structs.replace(decision, channels=channels), among_failed, crowds)
+
+
+def apart_in(crowds: dict[int, SmallCrowds], failed: list[int], site: Site) -> Iterator[StepOutlier]:
+    """What `compared` would have added to its lists, had it known of these failed sensors."""
+    for index, own in crowds.items():
+        channel, (sensors, values, is_asked) = site.channels[index], own.table
+        if _may_leave_out(int((site.channel_of[failed] == index).sum()), own.known, channel.k):
+            part = ChannelReadings(sensors, values.astype(float), is_asked > 0, own.known, own.lacking)
+            yield from _apart(part, ~np.isin(sensors, failed), channel.k, channel.threshold_steps or 1)
+
+
+def _may_leave_out(failed: int, known: int, k: int) -> bool:
+    return failed <= _MOST_FAILED * known and known - failed > k
+
+
+def _apart(own: ChannelReadings, is_peer: NDArray[np.bool_], k: int, d: int) -> list[StepOutlier]:
+    values, peers = own.values, np.sort(own.values[is_peer])
+    if len(peers) <= k:
+        return []
+    suspects = np.flatnonzero(own.is_asked & (~is_peer | _is_sparse(values, peers, k, d)))
+    near = _company(values[suspects], peers, d) - is_peer[suspects]
+    apart, is_certain = suspects[near < k], near[near < k] + own.lacking < k
+    columns = own.sensors[apart], values[apart], _distances(values[apart], peers, k + is_peer[apart])
+    rows = zip(*np.array(columns, np.int64).tolist(), is_certain.tolist(), strict=True)
+    return [*map(StepOutlier._make, rows)]
+
+
+def _small_crowds(own: ChannelReadings, k: int, d: int) -> SmallCrowds | None:
+    """A gap of d parts two crowds. One is small if it could have under k peers, and lists none as it is."""
+    ordered = np.sort(own.values)
+    sizes = np.diff(np.flatnonzero(np.diff(ordered, prepend=-np.inf, append=np.inf) >= d))
+    is_small = sizes <= k + _MOST_FAILED * own.known
+    if not (is_small & (sizes > k)).any():
+        return None
+    order, is_small = np.argsort(own.values), np.repeat(is_small, sizes)
+    is_near = (
+        np.convolve(is_small, np.ones(2 * k + 3))[k + 1 : -k - 1] > 0
+    )  # Distances are measured to these.
+    table = np.array([own.sensors[order], ordered, own.is_asked[order] & is_small], "<i8")[:, is_near]
+    return SmallCrowds(table.tobytes(), own.known, own.lacking)
 
 
 def _is_sparse(values: Steps, peers: Steps, k: int, d: int) -> NDArray[np.bool_]:

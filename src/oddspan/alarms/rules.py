@@ -124,7 +124,9 @@ class Tracker(Struct, omit_defaults=True):
             excused = self.excused_sensors = self.schedule.take(decision, site)
             self.runs.take(decision, site, only_absences=True)
         instant, latest = self.chronology.place(decision, site, late), latest or site
-        verdict = self.outliers.read(decision, site, latest, instant, self.round, late)
+        verdict = self.outliers.read(
+            decision, site, latest, instant, self.round, self.chronology if late else None
+        )
         at = self.chronology.take(verdict.decision, site, instant, late)
         for news in (
             self.outliers.take(verdict, site, at, self.round, heed, self.revision),
@@ -174,7 +176,7 @@ class Tracker(Struct, omit_defaults=True):
         if alarm.kind == "limit":
             self.limits.drop(alarm)
         elif alarm.kind == "outlier":
-            self.outliers.drop(alarm, self._newest)
+            self.outliers.drop(alarm, self._newest, self.chronology)
 
     def rearm(self, alarm: AlarmId) -> None:
         """The next listings of its sensors are new spells."""
@@ -251,7 +253,7 @@ class Tracker(Struct, omit_defaults=True):
         for alarm in active:
             outliers.adopt(alarm, site, first, LONG if self.latches[alarm.id].resettable else 0)
         for instant, (decision, then) in enumerate(last, first + 1):
-            verdict = outliers.read(decision, then, site, instant, decision.round, False)
+            verdict = outliers.read(decision, then, site, instant, decision.round, None)
             at = chronology.take(verdict.decision, then, instant, False)
             outliers.take(verdict, then, at, decision.round, UNHEEDED, site.revision)
         self.outliers, found, outliers.cases = outliers, outliers.cases, {}
