@@ -15,7 +15,7 @@ from oddspan.mesh.planner.graph import HUB_LINKS
 from oddspan.mesh.planner.trunk import Traffic
 from oddspan.mesh.planner.wear import SHIFT_ROUNDS
 from oddspan.mesh.surveys import Surveys
-from oddspan.mesh.upgrade import upgraded
+from oddspan.mesh.upgrade import upgraded, without_plans
 from oddspan.protocol.health import hops_and_parents
 from oddspan.protocol.life import MOST_HOPS
 from oddspan.protocol.radio import Firmware
@@ -89,6 +89,10 @@ class Installer:
             node: upgraded(former[node], each, node in self._row) if node in kept else each
             for node, each in fresh.items()
         }
+
+    def resume(self, saved: Mapping[int, bytes]) -> dict[int, bytes]:
+        """The flash with which its nodes go on from a checkpoint."""
+        return {n: each if self._raw or n in self._row else without_plans(each) for n, each in saved.items()}
 
     def announce(self) -> None:
         """Tell the running gateways that its revision is in force."""

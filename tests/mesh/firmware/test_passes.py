@@ -109,16 +109,15 @@ def test_an_aggregator_keeps_the_standing_plan_through_a_reboot(tmp_path, firmwa
     assert firmware[node]._carrier.relay.plan.queries == firmware[SENSORS]._plan.queries
 
 
-def test_a_gateway_that_plays_rounds_again_gives_no_plan_the_name_of_an_earlier_one(tmp_path, firmware):
+def test_a_gateway_that_plays_rounds_again_names_no_plan_after_a_round_that_is_still_to_come(
+    tmp_path, firmware
+):
+    """It could lose its flash, come to that round, and give the name again."""
     site = long_strip(tmp_path, 6)
     play(site)
-    earlier = firmware[SENSORS]._plan.name
     flash = {node: each.flash() for node, each in firmware.items()}
-    play(site, flash=flash, first_round=earlier[1], rounds=earlier[1] + 2)
-    assert (
-        min(name for name in firmware[SENSORS].collector.questions if name[1:] > (-1, 0) and not name[2])
-        > earlier
-    )
+    play(site, flash=flash, first_round=(first := firmware[SENSORS]._plan.name[1]), rounds=first + 1)
+    assert firmware[SENSORS]._plan.name == (0, first, 0)
 
 
 def test_an_escort_takes_its_changed_route_though_the_schedule_has_started_meanwhile(tmp_path, firmware):

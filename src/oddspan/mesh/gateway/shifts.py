@@ -174,9 +174,6 @@ class GatewayFlash(Struct, array_like=True):
     logbook: Logbook = field(default_factory=Logbook)
     foreign_sensors: set[int] = set()
     medians: MedianLedger | None = None
-    plan_round: int = -1
-    """In the name of its last standing plan. A restarted host plays rounds again, and aggregators keep their
-    plans, so the present round alone could name two."""
 
 
 def _record(shape: tuple[int, ...]) -> np.dtype[np.void]:

@@ -142,7 +142,8 @@ class PacedHost(Host):
         flash = usable.flash_for(share.world.nodes, share.installer.fingerprint) if usable else None
         self._recommissioned = current is not None and flash is None
         former = usable.lasting_flash if usable else {}
-        self._world = share.with_flash(flash or share.installer.recommission(former))
+        installer = share.installer
+        self._world = share.with_flash(installer.resume(flash) if flash else installer.recommission(former))
         self._medians.restore(usable.medians if usable else KeptMedians())
         self._marks.held = list(usable.marks) if usable and (flash or former) else []
         self._around, self._latest, self._changes = dict(share.around), share, list[WorldChange]()
