@@ -283,8 +283,16 @@ class WideSite(DamagedSite):
     def _wrong_events(self, events):
         yield from super()._wrong_events(events)
         for event in (each for each in events if each.change == "raised" and each.rise.escalated):
-            if event.rise.reading.certain and not self.offsets[event.round, event.rise.reading.sensor]:
-                yield f"{event.alarm.id} is raised again in round {event.round}, though it is sound"
+            sensor, number = event.rise.reading.sensor, event.round
+            if not (
+                self.offsets[number, sensor] or (event.alarm.uncertain and self._is_cut_off(sensor, number))
+            ):
+                yield f"{event.alarm.id} is raised again in round {number}, though it is sound"
+
+    def _is_cut_off(self, sensor, number):
+        """Whether the outage has just taken its twins for long enough to page a gauge that never failed."""
+        listed = [each for each in range(number + 1) if self.gone[each] and sensor in self.listings[each]]
+        return listed == [*range(number + 1 - self.log.site.alarms.on_rounds, number + 1)]
 
 
 class NearSite(DamagedSite):
