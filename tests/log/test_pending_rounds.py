@@ -194,6 +194,28 @@ def test_a_station_whose_disk_stays_full_hands_over_its_verdicts(stored):
     assert all_saved(stations, gateway)
 
 
+@pytest.mark.parametrize("freed", "abc")
+@pytest.mark.parametrize("full_s", [30, 400])
+def test_the_first_disk_that_is_freed_takes_the_verdicts_so_far_and_judges_on_without_a_gap(freed, full_s):
+    """Behind a gap its alarms would not know what had paged, and would page it under a second id."""
+    stations, gateway = judging()
+    for machine in stations.machines.values():
+        machine.disk.full = True
+    stations.run(10, gateway)
+    first = gateway.due
+    stations.run(full_s, gateway)
+    stations.machines[freed].disk.full = False
+    stations.run(15, gateway)
+    assert [name for name in "abc" if stations.duty(name)] == [freed]
+    stations.kill(*"abc")
+    stations.start(freed)
+    stations.run(1)
+    held = stations.machines[freed].replica_node.pending(first, 1000)
+    assert [each.status for each in held[: full_s + 10]] == ["complete"] * (full_s + 10)
+    stations.heal()
+    assert all_saved(stations, gateway)
+
+
 def test_a_leader_gives_way_to_a_station_two_links_away_that_alone_has_the_gateway():
     stations, gateway = judging()
     stations.cuts, gateway.reach = {("a", "c"), ("c", "a")}, {"c"}

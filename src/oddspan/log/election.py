@@ -16,7 +16,7 @@ from typing import Final, NamedTuple
 
 from msgspec import structs
 
-from oddspan.log.messages import BATCH_ROUNDS, Heartbeat, Standing
+from oddspan.log.messages import BATCH_ROUNDS, Heartbeat, Offer, Standing
 from oddspan.log.patience import GracePeriod
 from oddspan.log.replica import Replica, Role
 
@@ -66,6 +66,8 @@ class Election:
         self.gateways = 0
         self.fit = True
         self.frontier = self.placing = 0
+        self.freed_s = -math.inf
+        """When it could write again, unless it had conducted meanwhile."""
         self.disputed = False
         """A peer has shown a log that does not go with this station's."""
 
@@ -243,9 +245,26 @@ class Election:
         present = self.present
         first = not self._near_leader and self._first_among({peer: present[peer] for peer in self.linked})
         # One that alone reaches the gateways may have no vote, and so no way to take the lead.
-        if settled and (first or self._now_s - self._alone_s >= SILENCE_S):
+        if settled and not self._is_copying and (first or self._now_s - self._alone_s >= SILENCE_S):
             return Lease(replica.members.seat(replica.name), self.horizon)
         return None
+
+    @property
+    def stranded(self) -> dict[str, Offer]:
+        """The verdicts of the peers that cannot write, while there is no leader to take them."""
+        stalled = ((peer, beat.offer) for peer, beat in self._fellows.items() if beat.stalled)
+        return {} if self._near_leader else {peer: offer for peer, offer in stalled if offer}
+
+    @property
+    def _is_copying(self) -> bool:
+        """Those verdicts. Behind a gap, its alarms would not know what has paged, and would page it again."""
+        stranded, fellows = self.stranded, self._fellows
+        if any(
+            fellows[peer].frontier > self.frontier and fellows[peer].reach >= self.reach for peer in stranded
+        ):
+            return True
+        heard = (peer in stranded or (peer in fellows and not fellows[peer].stalled) for peer in self.peers)
+        return self._now_s - self.freed_s < SILENCE_S and not all(heard)
 
     @property
     def voters(self) -> dict[str, Heartbeat]:

@@ -344,6 +344,11 @@ class ReplicaNode:
         self._notes.saved(replica.unstored)
         self._ledger.take(replica.unstored)
         self._take_rounds(now_s)
+        for draft in (each for offer in election.stranded.values() for each in offer.drafts):
+            if not self._ledger.settles(draft):
+                self._queue.add(draft)
+        if self._stand_in and not self.status.duty:
+            election.freed_s = now_s
 
         election.gateways = self._gateways[0]
         election.fit = self._fitness[0] and repair.transfer.broken is None and not self._is_slow()
@@ -560,6 +565,7 @@ class ReplicaNode:
     def _beat(self, peer: str) -> Heartbeat:
         election, theirs = self._election, self._election.beats.get(peer)
         seats = self._replica.members.seats
+        is_taken = self._is_copied if peer in election.stranded else self._ledger.settles
         beat = Heartbeat(
             self._trust.identity,
             self._replica.report(peer),
@@ -576,11 +582,14 @@ class ReplicaNode:
             third=election.third(peer),
             disks=self._trust.disks,
             gaps=self._repair.gaps,
-            wanted=theirs.offer.first_wanted(self._ledger.settles) if theirs and theirs.offer else 0,
+            wanted=theirs.offer.first_wanted(is_taken) if theirs and theirs.offer else 0,
             listed=self._listed,
             waiver=self._replica.waiver if self._replica.gone else None,
         )
         return self._with_queue(beat, theirs, election.beats)
+
+    def _is_copied(self, draft: Draft) -> bool:
+        return draft.digest in self._queue.drafts or self._ledger.settles(draft)
 
     def _stalled_beat(self, peer: str, now_s: float) -> Heartbeat:
         replica, synced = self._replica, self._synced
@@ -602,14 +611,18 @@ class ReplicaNode:
     def _with_queue(
         self, beat: Heartbeat, theirs: Heartbeat | None, beats: dict[str, Heartbeat]
     ) -> Heartbeat:
-        """It makes an offer to the leader or, with no link to that, to a station that has one."""
+        """It makes an offer to the leader or, with no link to that, to a station that has one.
+
+        While there is none, a station that cannot write makes it to those that can.
+        """
         queue = self._queue
         beat = structs.replace(beat, frontier=queue.frontier.rounds, placing=queue.end.placing)
         beat = structs.replace(beat, queued=len(queue.drafts), names=queue.names)
         if theirs is None:
             return structs.replace(beat, hears=False)
         has_leader = any(each.hears and each.leads for each in beats.values())
-        if not beat.leads and (theirs.leads or (theirs.led and not has_leader)):
+        is_helper = theirs.led or (beat.stalled and not theirs.stalled)
+        if not beat.leads and (theirs.leads or (is_helper and not has_leader)):
             # Positions count within one start.
             is_current = theirs.poll_echo is not None and theirs.poll_echo[0] == self._replica.start
             beat = structs.replace(

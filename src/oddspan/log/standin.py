@@ -1,8 +1,8 @@
 """Who conducts while it cannot write. What it decides waits in memory, and is offered to any leader.
 
 Rounds must still be judged then, or damage would raise no alarm. A station that can write conducts instead,
-unless it has no gateway. Of the others, the one with the most gateways does, and then the first by
-seat.
+once it has copied those verdicts, and unless it has no gateway. Of the others, the one with the most gateways
+does, and then the first by seat.
 """
 
 from oddspan.log.election import SILENCE_S, Lease
@@ -32,6 +32,7 @@ class DegradedLeader:
             (gateways, -seat(self._name)) > (beat.reach, -seat(peer))
             if beat.stalled
             else beat.reach <= 0 < gateways
+            or (not beat.led and beat.reach <= gateways and beat.frontier < frontier)
             for peer, beat in self.beats(now_s).items()
         )
         if not first or now_s - self._since_s < SILENCE_S:
