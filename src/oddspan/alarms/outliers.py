@@ -398,7 +398,7 @@ def _delays(site: Site) -> Delays:
 
 
 def _channel(sensor: int, site: Site) -> Channel:
-    return site.channels[site.channel_of[sensor]]
+    return site.channels[int(site.channel_of[sensor])]
 
 
 def _terms(sensor: int, site: Site) -> Terms:
