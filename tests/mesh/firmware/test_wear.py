@@ -8,7 +8,8 @@ import pytest
 from harness.sites import random_site
 from oddspan.mesh.gateway.shifts import GatewayFlash, Schedule, Shifts
 from oddspan.mesh.meter import HORIZON_ROUNDS, METER_ROUNDS, Meter, decode_mean_uc
-from oddspan.mesh.planner import sides, trunk
+from oddspan.mesh.planner import trunk
+from oddspan.mesh.planner.clusters import Forest
 from oddspan.mesh.planner.estimates import Estimates
 from oddspan.mesh.planner.foresight import rehearse
 from oddspan.mesh.planner.graph import Graph
@@ -111,14 +112,20 @@ def test_a_shift_lasts_longer_where_the_worst_off_pay_much_for_new_routes(graph)
     assert shift_rounds(graph, 3000, parcels_uc=20_000) > 1.3 * shift_rounds(graph, 3000)
 
 
-def test_side_aggregators_take_the_clusters_off_a_trunk_only_where_that_is_dear(graph):
-    tries, able, excess = Estimates(graph).tries(), np.ones(graph.size, bool), np.full(graph.size, -6.0)
-    stem = finish(trunk.grow(graph, tries, excess, able, trunk.Traffic()))
-    assert (sides.sprout(graph, stem, tries, excess, able, trunk.Traffic()) == stem).all()
-    excess[stem >= 0] = 3
-    able[::2] = stem[::2] >= 0
-    parents = sides.sprout(graph, stem, tries, excess, able, trunk.Traffic())
-    added = np.flatnonzero(parents != stem)
-    assert 2 <= len(added) <= 5
-    assert able[added].all() and (stem[added] < 0).all() and (stem[parents[added]] >= 0).all()
-    assert all(graph.edge(node, parents[node]) is not None for node in added)
+def seats_tries(graph, tries, excess, fading=False):
+    forest = Forest(graph, tries, excess, [graph.root, *range(0, graph.root, 30)])
+    forest.fading = fading
+    finish(forest.improve(np.random.default_rng(0)))
+    return tries[forest.parents()[graph.tails] == graph.heads]
+
+
+def test_no_sensor_is_spared_at_the_price_of_very_poor_seats(graph):
+    worn = np.arange(graph.size) % 2 == 0
+    tries = np.where(worn[graph.heads], 1.05, 4)
+    assert np.mean(seats_tries(graph, tries, np.where(worn, 6.0, -6.0)) > 2) < 0.05
+
+
+def test_where_links_fade_a_sensor_goes_further_for_a_clean_link(graph):
+    tries = np.where((graph.tails + graph.heads) % 2, 1.02, 1.15)
+    calm, fading = (seats_tries(graph, tries, np.full(graph.size, -6.0), each) for each in (False, True))
+    assert np.mean(fading > 1.1) < 0.7 * np.mean(calm > 1.1)

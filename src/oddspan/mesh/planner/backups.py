@@ -11,6 +11,7 @@ from oddspan.mesh.planner import trunk
 from oddspan.mesh.planner.cells import windows
 from oddspan.mesh.planner.clusters import Forest
 from oddspan.mesh.planner.graph import Floats
+from oddspan.mesh.planner.wear import GENTLE
 from oddspan.mesh.routes import Backup, Seat, Way
 from oddspan.protocol.radio import IDLE_LISTEN_UC
 
@@ -151,7 +152,7 @@ def _helpers(
         passing |= above == home[tails]
     costs += (
         np.where(passing, _PASSING_HOPS, _FOREIGN_HOPS * foreign)
-        + np.logaddexp(0, excess - _SPARED_EXCESS)[heads] / 2
+        + np.logaddexp(0, GENTLE * excess - _SPARED_EXCESS)[heads] / 2
     )
     usable = (parents[tails] >= 0) & np.isin(home[heads], roots) & (heads != parents[tails]) & ~below
     costs = np.where(usable & (tries < _WORST_TRIES), costs + rng.random(len(heads)) / 2, np.inf)

@@ -14,6 +14,7 @@ from oddspan.mesh.collect.trunk import EVEN, TrunkPass, call_due
 from oddspan.mesh.mac.detours import WAKE_SLOTS, period, watch_step
 from oddspan.mesh.planner.graph import Floats, Graph
 from oddspan.mesh.planner.trunk import Traffic
+from oddspan.mesh.planner.wear import GENTLE
 from oddspan.mesh.routes import Detour, Route, TrunkRole
 from oddspan.mesh.timetable import MOST_SWEEPS, Timetable
 
@@ -84,6 +85,7 @@ def guard(
     barred = {*absent, *roles, *(graph.positions.keys() - routes.keys())}
     held = {(node, *way.nodes): way for node in roles for way in routes[node].detours}
     risks = np.where((risks := 1 + tries**_RISK_POWER) < _MOST_COST, risks, np.inf)
+    excess = GENTLE * excess
     wear = _NEW_COST + _WEAR_COST * np.exp(excess.clip(max=_MOST_EXCESS)) + (excess - _MOST_EXCESS).clip(0)
     wear[[graph.positions[node] for node in graph.positions.keys() & chain(*held)]] = 0
     wear[np.isin(graph.nodes, list(barred))] = np.inf

@@ -18,8 +18,8 @@ PRICE_UC: Final = 15
 """With less, schedules go far round a worn sensor on poor links. With more, the worst off wear faster."""
 _MOST_FOLDS: Final = 70
 GENTLE: Final = PRICE_UC / 35
-"""Ways for parcels, mends and the fallback weigh only this part of a price's logarithm. They carry less or
-not for long, and a sure way matters more."""
+"""Ways for parcels, mends, backups, detours and the fallback weigh only this part of a price's logarithm.
+They carry less or not for long, and a sure way matters more."""
 SHIFT_ROUNDS: Final = 360
 """The longest that a schedule serves."""
 USUAL_SHIFT_ROUNDS: Final = 240
