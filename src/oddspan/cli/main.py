@@ -15,6 +15,7 @@ from oddspan.cli import (
     cluster,
     feed,
     host,
+    layouts,
     mesh,
     operate,
     sites,
@@ -35,6 +36,7 @@ COMMANDS: Final[dict[str, list[Callable[..., None]]]] = {
     "Prepare a site": [
         sites.new,
         sites.check,
+        layouts.advise,
         sites.import_toa5,
         sources.add_source,
         tuning.calibrate,

@@ -2,16 +2,13 @@
 
 import math
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import Annotated
 
 import typer
 
-from oddspan.cli.text import listed
+from oddspan.cli.layouts import predict
 from oddspan.errors import UserError
 from oddspan.settings import limits
-
-if TYPE_CHECKING:
-    from oddspan.site.model import Site
 
 SiteFolder = Annotated[Path, typer.Argument(metavar="SITE", help="The site's folder.", show_default=False)]
 
@@ -56,6 +53,9 @@ def check(
     quick: Annotated[
         bool, typer.Option("--quick", help="Leave out the trial that predicts the costs.")
     ] = False,
+    lives: Annotated[
+        Path | None, typer.Option(metavar="FILE", help="Write each sensor's predicted life, as CSV.")
+    ] = None,
 ) -> None:
     """Read a whole site, describe it or name its first fault, and predict its batteries' life."""
     import numpy as np
@@ -67,6 +67,8 @@ def check(
     from oddspan.site.load import load_site
     from oddspan.site.reach import reach_of, require_linked_gateways
 
+    if quick and lives:
+        raise UserError("--quick leaves out the prediction that --lives writes; give only one")
     with Console(stderr=True).status("Reading the site"):
         site = load_site(folder, need_readings=False)
         notices, reach = site.check(), reach_of(site)
@@ -105,42 +107,7 @@ def check(
         print(warning, flush=True)
     require_linked_gateways(history.site)
     if not quick:
-        _predict(site)
-
-
-def _predict(site: "Site") -> None:
-    from rich.console import Console
-
-    from oddspan.protocol.life import LEAST_YEARS, TOO_EARLY, is_too_short, life_words
-    from oddspan.sim.trial import trials_of
-    from oddspan.site.reach import wired_gateways
-
-    if wired := wired_gateways(site):
-        named = listed([site.sensors + row for row in wired], site.names)
-        print(f"No trial is played for {named}: direct links that lose nothing are wires.")
-    with Console(stderr=True).status("Playing a trial"):
-        trials = trials_of(site)
-    if not trials:
-        return
-    worst, several = trials[0], site.gateways > 1
-    readings = "the first readings" if site.rounds else "made-up readings that seldom pass a threshold"
-    print(f"Predicted from {worst.rounds} rounds, with the surveyed links, no events and {readings}:")
-    if several:
-        print(f"  meshes tried, each alone, the most loaded first: {len(trials):,} of {site.gateways:,}")
-    where = f", among {worst.mesh.names[-1]}'s {worst.mesh.sensors:,} sensors" * several
-    unrelieved = life_words(worst.unrelieved_uc, site)
-    print(f"  worst battery: about {unrelieved}{where}, if the busiest relay is never relieved")
-    if is_too_short(worst.unrelieved_uc, site) and not any(is_too_short(t.worst_uc, site) for t in trials):
-        print(f"  whether it lasts {LEAST_YEARS} years: {TOO_EARLY}")
-    share = sum(each.share * each.raw_bytes for each in trials) / sum(each.raw_bytes for each in trials)
-    print(f"  radio bytes: {share:.1%} of raw collection")
-    gateways: dict[str, list[int]] = {}
-    for place, trial in enumerate(trials):
-        for warning in trial.warnings():
-            gateways.setdefault(warning, []).append(place)
-    for warning, places in gateways.items():
-        at = f"at {listed(places, [each.mesh.names[-1] for each in trials])}, " * several
-        print(f"Note: {at}{warning}")
+        predict(site, lives)
 
 
 def import_toa5(

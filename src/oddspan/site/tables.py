@@ -14,7 +14,7 @@ from numpy.typing import ArrayLike, NDArray
 from oddspan.errors import UserError
 from oddspan.readings.cache import cached
 from oddspan.readings.recording import Copy, Gauges, Recording
-from oddspan.readings.roster import Index, read_roster, some
+from oddspan.readings.roster import Index, Roster, read_roster, some
 from oddspan.readings.spool import Contents
 from oddspan.readings.table import Table
 from oddspan.readings.temperatures import NO_FILE, Thermometers
@@ -55,6 +55,20 @@ class TableSite(Site):
             self.recording = Recording(self._readings_path, self.gauges, lambda: self._copy)
             if path := files.get("temperatures.csv") or files.get("temperatures.parquet"):
                 self.thermometers = Thermometers(path)
+
+    @property
+    def listed(self) -> Roster:
+        return self._roster
+
+    def altered(self, roster: Roster, links: Links) -> "TableSite":
+        """A layout that its files do not hold yet. It has no readings and no events."""
+        site = TableSite.__new__(TableSite)
+        Site.__init__(site, self.folder, self.settings, self.paths)
+        site._roster, site.names, site.own_mah, site._links = roster, roster.names, roster.own_mah, links
+        site.sensors, site.gateways = len(roster.channel_of), len(roster.names) - len(roster.channel_of)
+        site._paths = list(graph.cheapest_paths(links, site.sensors, site.gateways))
+        site.files, site._scripted, site._readings_path, site.events = self.files, self._scripted, None, []
+        return site
 
     def _mesh(self, *arrays: str) -> list[NDArray[Any]]:
         paths = self.files.held() if "files" in vars(self) else self.paths

@@ -1,9 +1,8 @@
 """Each sensor's baseline, from its line through sound readings, and the gauges to look at first."""
 
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from dataclasses import dataclass
-from itertools import chain
 from pathlib import Path
 from typing import Final
 
@@ -12,17 +11,16 @@ from numpy.typing import ArrayLike, NDArray
 from scipy.special import stdtrit
 
 from oddspan.detect.exact import kth_gaps
-from oddspan.readings.roster import BATTERY, MAINS, SAME_GAUGE, find_batteries, find_per_kelvin
-from oddspan.readings.table import Table
+from oddspan.readings.roster import SAME_GAUGE
 from oddspan.readings.units import unit_of
-from oddspan.readings.writing import write_csv
 from oddspan.settings import limits
-from oddspan.settings.schema import MAINS_MAH, usual_k
+from oddspan.settings.schema import usual_k
 from oddspan.settings.values import baselines
 from oddspan.site.history import History
 from oddspan.site.lines import Floats, Lines, fit_lines, medians
 from oddspan.site.model import Channel, Site
 from oddspan.site.revised import RevisedSite
+from oddspan.site.rewriting import sensors_table, spelt, write_sensors
 from oddspan.tuning.tune import days_read, edge_depth
 
 Sensors = NDArray[np.int64]
@@ -141,27 +139,18 @@ def _same_gauges(site: Site) -> Iterator[tuple[int, list[str]]]:
 
     A fit overwrites the baseline that showed this, so the table that it writes keeps the marks.
     """
-    sensors, table = np.arange(site.sensors), _table_of(site)
+    sensors, table = np.arange(site.sensors), sensors_table(site)
     kept = [""] * site.sensors
     if table.has(SAME_GAUGE):
         kept = [cell for rows in table.batches(limits.MAX_SENSORS) for cell in rows.text(SAME_GAUGE)]
     files, revised = site.files, site
     for number, paths in site.script.items():
         revised = RevisedSite(files := files.replacing(paths), revised, site)
-        if "sensors.csv" in paths and any(map(_table_of(revised).has, ("zero", "per_kelvin"))):
+        if "sensors.csv" in paths and any(map(sensors_table(revised).has, ("zero", "per_kelvin"))):
             terms = zip(revised.zeros(sensors) + 0.0, revised.per_kelvin(sensors) + 0.0, strict=True)
             marks = (f"(revisions/{number}: zero {zero} per_kelvin {slope})" for zero, slope in terms)
             rows = zip(marks, kept, revised.subtracts_otherwise(site, sensors), strict=True)
             yield number, [mark if mark in cell or not differs else "" for mark, cell, differs in rows]
-
-
-def _table_of(site: Site) -> Table:
-    table = Table(
-        site.files.held()["sensors.csv"], ["sensor", "channel", *"xyz"], site.settings.readings.encoding
-    )
-    find_per_kelvin(table)
-    find_batteries(table)
-    return table
 
 
 def fits_of(site: Site, sensors: Sensors, lines: Lines, swing: Floats | None = None) -> list[Fit]:
@@ -215,43 +204,11 @@ def _ranked(sizes: Floats, chosen: NDArray[np.bool_]) -> Sensors:
 
 def write_roster(site: Site, fits: list[Fit], path: Path) -> None:
     """The site's sensors.csv with these baselines, and with all the text that oddspan does not read."""
-    sensors, encoding = np.arange(site.sensors), site.settings.readings.encoding
+    sensors = np.arange(site.sensors)
     zero, per_kelvin = site.zeros(sensors), site.per_kelvin(sensors)
     for fit in fits:
         zero[fit.sensors], per_kelvin[fit.sensors] = fit.zero, fit.per_kelvin
-    numbers = [*site.positions(sensors).T, zero, per_kelvin]
-    columns: dict[str, list[str]] = {
-        "sensor": list(site.names[: site.sensors]),
-        "channel": site.channel_names(sensors).tolist(),
-    }
-    for name, values in zip([*"xyz", "zero", "per_kelvin"], numbers, strict=True):
-        columns[name] = [np.format_float_positional(each + 0.0, trim="-") for each in values]
+    columns = {"zero": spelt(zero), "per_kelvin": spelt(per_kelvin)}
     if marks := [own for _, own in _same_gauges(site)]:
         columns[SAME_GAUGE] = [" ".join(filter(None, own)) for own in zip(*marks, strict=True)]
-    table = _table_of(site)
-    if table.has(BATTERY):
-        spelt = {mah: np.format_float_positional(mah, trim="-") for mah in site.own_mah.values()}
-        spelt |= {0: "", MAINS_MAH: MAINS}
-        columns[BATTERY] = [spelt[site.own_mah.get(each, 0)] for each in sensors.tolist()]
-    # A place in the table, or the heading of a new column. The order stays, as it tells units from records.
-    places: list[int | str] = [*range(len(table.header))]
-    end = max(at for at, heading in enumerate(table.headings) if heading in columns) + 1
-    places[end:end] = [name for name in columns if not table.has(name)]
-    headings = [table.headings[at] if isinstance(at, int) else at for at in places]
-
-    def widened(row: Sequence[str], own: dict[str, str]) -> list[str]:
-        cells = ("".join(row[at : at + 1]) if isinstance(at, int) else "" for at in places)
-        return [*map(own.get, headings, cells), *row[len(table.header) :]]
-
-    records = (
-        row
-        for rows in table.batches(limits.MAX_SENSORS)
-        for row in zip(*map(rows.at, range(len(table.header))), strict=True)
-    )
-    head = [*table.titles, widened(table.header, {name: name for name in columns})]
-    head += (widened(row, {}) for _, row in table.under if row)
-    body = (
-        widened(row, dict(zip(columns, own, strict=True)))
-        for *own, row in zip(*columns.values(), records, strict=True)
-    )
-    write_csv(path, head[0], chain(head[1:], body), marked=bool(encoding))
+    write_sensors(site, path, columns)

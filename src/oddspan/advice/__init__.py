@@ -1,0 +1,1 @@
+"""Planning a layout: how long its batteries will last, and which changes would lengthen that most."""
