@@ -82,6 +82,21 @@ tests:
           - {labels: '{alertname="OddspanNewAlarms"}', value: 1}
           - {labels: '{alertname="OddspanWebhookFailing"}', value: 1}
 
+  - name: a feed beside a mesh pages only once no station has its rounds
+    interval: 1m
+    input_series:
+      - {series: 'oddspan_last_saved_round{instance="a"}', values: 0+2x40}
+      - {series: 'oddspan_alarms{instance="a", state="new"}', values: 0x40}
+      - {series: 'oddspan_feed_stalled{instance="a"}', values: 0x20 1x19}
+      - {series: 'oddspan_feed_stalled{instance="c"}', values: 1x40}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 15m
+      - expr: *firing
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="OddspanNoFedRounds"}', value: 1}
+
   - name: a receiver that asks for a long pause pages, and a former leader's stall does not
     interval: 1m
     input_series:

@@ -21,6 +21,14 @@ groups:
         annotations:
           summary: Rounds are not being saved
 
+      # A station that the feed cannot reach says so too, while the others save its rounds.
+      - alert: OddspanNoFedRounds
+        expr: min(oddspan_feed_stalled) == 1
+        for: 4m
+        labels: {severity: page}
+        annotations:
+          summary: The fed channels beside the mesh get no rounds; see /api/status
+
       - alert: OddspanAlarmsUnknown
         expr: absent(oddspan_alarms and on (instance) oddspan:current)
         for: 5m

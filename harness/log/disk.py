@@ -205,6 +205,11 @@ class FakeStore:
         found = [note.number for note in self._notes() if note.id == note_id]
         return next(self.records("note", found[0], 1), None) if found else None
 
+    def notes_named(self, prefix):
+        return [
+            number for _, number in sorted((x.id, x.number) for x in self._notes() if x.id.startswith(prefix))
+        ]
+
     def has_note(self, note_id):
         return any(note.id == note_id for note in self._notes())
 

@@ -60,7 +60,7 @@ def _ticks(history, truth):
 
 def _pages(history):
     changes = (change for each in history.events["delivery"] for change in each["body"]["changes"])
-    return [change for change in changes if change["change"] == "unsaved_raised"]
+    return [change for change in changes if change["change"] == "unsaved_raised" and not change.get("fed")]
 
 
 def paged(history):
@@ -322,7 +322,7 @@ def refusals(history, found):
             yield "answers", f"refused, though {event['alarm']} could be reset: {event}"
     asked = {event["comment"]: event for event in history.events["act"] + history.events["shelving"]}
     for event in history.events["ack"] + history.events["try"] + history.events["shelved"]:
-        if event["code"] == 409:
+        if event["code"] == 409 and asked[event["comment"]]["alarm"] not in history.fed_alarms:
             act = asked[event["comment"]]
             first, last = history.newest_before(act["t"]), history.newest_before(event["t"])
             episode = found.get(act["alarm"]) or Episode(0, 0)

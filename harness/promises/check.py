@@ -11,6 +11,7 @@ import numpy as np
 from harness.promises import (
     alarms,
     events,
+    fed,
     fetched,
     late,
     limits,
@@ -56,21 +57,27 @@ PROMISES = {
     "letters": "the sensors that a revision adds or changes are covered within 10 rounds",
     "restored": "a restored log holds all that its backup did, and the webhook is told what is new",
     "fetched": "snapshots and histories hold only true readings, say why any is lacking, and are kept",
+    "fed": "every record of a fed channel is judged",
+    "sides": "neither side waits for the other, and each pages its own standstill",
+    "archive": "every station has the true medians of the fed channel",
     "radio": "steady rounds send under 20% of raw collection's bytes",
     "evidence": "the record holds exact rounds, stream events and confirmed acknowledgements",
 }
 
 
-def judge(truth, history, faults, speed, before=None, lost=None):
+def judge(truth, history, faults, speed, before=None, lost=None, fed_truth=None):
     """Returns the breaches of each broken promise, and each fault with its figures.
 
     If the log was restored from a backup as the record began, `before` is the record up to the loss, and
-    `lost` is the truth with its revisions.
+    `lost` is the truth with its revisions. A site with a fed channel has a `fed_truth`.
     """
+    of_feed = fed.FedSide(history, fed_truth, faults).breaches() if fed_truth else ()
+    faults = [each for each in faults if not each.get("feed") or each["stations"] or each["hosts"]]
     if before:
         restores.carry_over(before, history)
     episodes, rounds = alarms.episodes(history, truth)
     found = [
+        *of_feed,
         *rules.verdicts(history, truth, lost),
         *rules.one_log(history, truth.round_seconds, faults, speed),
         *times.breaches(history, truth.round_seconds, faults, speed),
@@ -120,11 +127,19 @@ def report(site, record, faults_file, speed, control=None, drafts=None, before=N
     truth, history = load(site, record, control, drafts)
     faults = [json.loads(line) for line in faults_file.read_text().splitlines()] if faults_file else []
     lost, earlier = load(site, before, drafts=drafts and before.parent / "drafts") if before else (None, None)
-    broken, costs = judge(truth, history, faults, speed, earlier, lost)
+    revised = saved_drafts(drafts, history.events["proposal"])
+    fed_truth = fed.FedTruth(site, revised=revised) if history.events["fed"] else None
+    broken, costs = judge(truth, history, faults, speed, earlier, lost, fed_truth)
     statuses = Counter(round["status"] for round in history.rounds.values())
     refusals = sum(event["code"] == 503 for event in history.events["page"] + history.events["single"])
     print(f"{len(history.rounds)} rounds {dict(statuses)}, served {len(history.served):,} times")
     print(f"{max((len(each['verdicts']) for each in history.events['late']), default=0)} late verdicts")
+    if fed_truth:
+        side = fed.FedSide(history, fed_truth, faults)
+        changes = Counter(
+            (each["alarm"].split("-")[0], each["change"]) for each in side.events if not each["comment"]
+        )
+        print(f"{len(side.rounds)} fed rounds of {len(fed_truth.records):,} records; events {dict(changes)}")
     print(f"{len(history.events['follower'])} followers had {len(history.events['event']):,} events")
     print(f"{len(history.confirmed):,} of {len(history.events['ack']):,} acknowledgements were confirmed")
     tries = [event["tries"] for event in history.events["insisted"]]
@@ -156,7 +171,7 @@ def report(site, record, faults_file, speed, control=None, drafts=None, before=N
     judged = {"alarms": history.events["alarms"], "webhook": deliveries and not before, "radio": shares}
     judged |= {"events": history.events["events"], "once": tries, "restored": before}
     judged |= {"revised": proposals, "letters": proposals and not truth.eventful}
-    judged |= {"fetched": history.events["fetched"]}
+    judged |= {"fetched": history.events["fetched"], **dict.fromkeys(("fed", "sides", "archive"), fed_truth)}
     for promise, text in PROMISES.items():
         breaches = broken.get(promise, [])
         clear = "no breach " if judged.get(promise, True) else "not judged"

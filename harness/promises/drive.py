@@ -24,7 +24,7 @@ from pathlib import Path
 import httpx
 import numpy as np
 
-from harness.promises import check, reviser
+from harness.promises import check, pier, reviser
 from harness.promises.history import History
 from harness.promises.outages import REJOIN_ROUNDS
 from harness.promises.wires import Wires
@@ -36,14 +36,19 @@ OUTAGE_S = 8.0
 CALM_S = 4.0
 RECOVERY_S = 60.0
 SECTOR = 4096
+LEAVE_OUT_S = 60.0
+"""The cluster file's default, with which every scenario runs."""
+STANDSTILL_S = 28.0
+"""It pages after 15 s, and an absence after ten fed rounds."""
 
 
 def host_faults(site_folder, hosts):
     """For each host, the fields that tell the checker what its loss takes away."""
     site = load_site(site_folder)
     owner = site.owner(hosts, np.arange(site.sensors + site.gateways))
-    whole = bool((owner[: site.sensors] == owner[site.sensors + site.home]).all())
-    shares = (np.flatnonzero(owner[: site.sensors] == host).tolist() for host in range(hosts))
+    own = np.flatnonzero(~site.is_fed(np.arange(site.sensors)))
+    whole = bool((owner[own] == owner[site.sensors + site.home[own]]).all())
+    shares = (own[owner[own] == host].tolist() for host in range(hosts))
     return [{"sensors": share, "whole_meshes": whole} for share in shares]
 
 
@@ -58,9 +63,10 @@ def wait(failure, condition, within_s=RECOVERY_S):
 
 
 class Driver:
-    """Stations and hosts go by their place in cluster.json: stations first."""
+    """Stations and hosts go by their place in cluster.json: stations first, and any feed last."""
 
-    def __init__(self, options, log, webhook):
+    def __init__(self, options, log, webhook, logger=None):
+        self.pier = logger
         self.folder, self.log, self.webhook, self.clients = options.out, log, webhook, options.clients
         self.recorder = self.faults = self.wires = None
         self.dice = random.Random(options.seed)
@@ -69,8 +75,9 @@ class Driver:
         self.processes = json.loads((self.folder / "data/cluster.json").read_text())["processes"]
         self.urls = [each["url"] for each in self.processes if each["role"] == "station"]
         self.stations = list(range(len(self.urls)))
-        self.hosts = list(range(len(self.urls), len(self.processes)))
-        self.shares = dict(zip(self.hosts, host_faults(options.site, len(self.hosts)), strict=True))
+        self.hosts = [at for at, each in enumerate(self.processes) if each["role"] == "host"]
+        self.feeds = [at for at, each in enumerate(self.processes) if each["role"] == "feed"]
+        self.shares = dict(zip(self.hosts, host_faults(self.folder / "site", len(self.hosts)), strict=True))
         self.restarted = {}
         self.reviser = reviser.Reviser(self.folder / "site", self.folder / "drafts", self.urls, self.dice)
 
@@ -81,6 +88,7 @@ class Driver:
         self.faults.touch()
         argv = [sys.executable, "-m", "harness.promises.record", *self.urls, "--webhook", self.webhook]
         argv += ["--out", folder / "record.jsonl.gz", "--clients", self.clients, "--seconds", 86400]
+        argv += ["--fed"] * len(self.feeds)
         self.recorder = subprocess.Popen([str(word) for word in argv], stdout=self.log, stderr=self.log)
 
     def end_record(self):
@@ -90,7 +98,7 @@ class Driver:
 
     def lay_wires(self):
         """Starts every process again, so that it reaches the stations through proxies."""
-        self.wires, everything = Wires(self.processes), self.stations + self.hosts
+        self.wires, everything = Wires(self.processes), self.stations + self.hosts + self.feeds
         for target in everything:
             self.stop(target)
             self.wires.lay(target)
@@ -164,6 +172,8 @@ class Driver:
         hosts = [target - len(self.stations) for target in targets if target in self.hosts]
         if len(targets) == len(hosts) == 1:
             fields |= self.shares[targets[0]]
+        if {*targets} & {*self.feeds}:
+            fields["feed"] = True
         print(time.strftime("%X"), what, flush=True)
         start = time.time()
         yield
@@ -554,13 +564,64 @@ def after_long_kill(d):
     _return_then_lose_a_neighbour(d, "kill", d.crash, 10)
 
 
+def one_side(d):
+    """With --fed: each side is down while the other alarms. Records are late, and the feed loses its disk."""
+    for what, targets, side in ("hosts", d.hosts, "mesh"), ("feed", d.feeds, "fed"):
+        with d.fault(f"kill the {what}", targets, restart=True, free=True, stands_still=side):
+            d.kill(*targets)
+            d.pier.damage()
+            d.pier.silent.add(pier.HANGERS[-1])
+            time.sleep(STANDSTILL_S)
+            d.pier.silent.clear()
+            time.sleep(STANDSTILL_S)
+        d.start(*targets)
+        d.settle(3)
+    d.pier.behind.update([*pier.HANGERS[-4:], d.pier.damage()])
+    d.crash("kill the leader while records are late", [d.roles()["leader"]])
+    d.pier.behind.clear()
+    d.settle()
+    d.pier.damage()
+    d.crash("kill the feed; empty disk", d.feeds, meanwhile=d.empty)
+    d.settle(2)
+
+
+def membership(d):
+    """A station is away until it is left out. The two others restart in turn, and it is taken in again."""
+    leader, partner, spare = d.roles().values()
+
+    def has_left_out(name):
+        return all(
+            (x["left_out"], x["saving"], x["serving"]) == (name, True, True)
+            for x in map(status, (leader, partner))
+        )
+
+    def status(station):
+        return d.get(station, "status")
+
+    name = d.processes[spare]["name"]
+    with d.fault("kill the spare until it is left out", [spare], restart=True, free=True):
+        d.kill(spare)
+        wait("the spare was not left out", partial(has_left_out, name), LEAVE_OUT_S + RECOVERY_S)
+        for station in partner, leader:
+            if d.pier:
+                d.pier.damage()
+            d.crash("kill one of the two that are left", [station, *d.feeds * (station == leader)], free=True)
+            wait("the two did not save again", partial(has_left_out, name))
+            time.sleep(CALM_S)
+    d.start(spare)
+    wait("the spare was not taken in again", partial(has_left_out, None))
+    d.settle(2)
+    d.crash("kill the leader, once all three vote again", [d.roles()["leader"]])
+    d.settle(1)
+
+
 WIRED = partitions, long_partitions
 SCENARIOS = {
     scenario.__name__: scenario
     for scenario in (
         *(failover, disks, sectors, standstill, outages, runbook, one_host, during_loss, hosts, middle_host),
         *(after_pause, after_long_pause, after_kill, after_long_kill, revisions, lost_revisions),
-        *(growth, gateways, partitions, long_partitions, restore),
+        *(growth, gateways, partitions, long_partitions, restore, one_side, membership),
     )
 }
 
@@ -581,6 +642,10 @@ def play(options, scenarios):
     up += ["--port", options.port] if options.port else []
     up += ["--speed", options.speed, "--seed", options.seed, *["--no-spare"] * options.no_spare]
     with ExitStack() as stack:
+        logger = None
+        if getattr(options, "fed", False):
+            pier.add_to(site)
+            logger = stack.enter_context(closing(pier.Pier(site, options.seed)))
         log = stack.enter_context((options.out / "driver.log").open("a"))
         webhook = stack.enter_context(Ports()).prefer("127.0.0.1")
         up += ["--webhook", f"http://{webhook}/"]
@@ -591,11 +656,13 @@ def play(options, scenarios):
             if launcher.poll() is not None:
                 sys.exit(f"`oddspan up` ended:\n{Path(log.name).read_text()}")
             time.sleep(0.2)
-        driver = stack.enter_context(closing(Driver(options, log, webhook)))
+        driver = stack.enter_context(closing(Driver(options, log, webhook, logger)))
         with_wires = set(WIRED) & set(scenarios)
         driver.record(options.out)
         if with_wires:
-            with driver.fault("restart everything behind proxies", driver.stations + driver.hosts, free=True):
+            with driver.fault(
+                "restart everything behind proxies", driver.stations + driver.hosts + driver.feeds, free=True
+            ):
                 driver.lay_wires()
                 wait("the stations did not all save again", driver.all_save)
         driver.settle(3 + 2 * bool(with_wires))
@@ -616,6 +683,9 @@ def main():
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--port", type=int, help="as for `oddspan up`")
     parser.add_argument("--no-spare", action="store_true")
+    parser.add_argument(
+        "--fed", action="store_true", help="add a logger's channel beside the mesh; in real time"
+    )
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     options = parser.parse_args()
     broken = bool(play(options, [first_acknowledgement, *map(SCENARIOS.get, options.scenarios)]))

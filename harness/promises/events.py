@@ -42,7 +42,7 @@ def _one_record(history, record):
         if cause.get("change") == "reset":
             if (event["change"], event["alarm"], event["time"]) != ("cleared", cause["alarm"], cause["time"]):
                 yield f"event {number} follows a reset, and is {event}"
-        elif round and not event["comment"] and event["time"] != round["time"]:
+        elif round and not (event["comment"] or event.get("fed")) and event["time"] != round["time"]:
             is_later = datetime.fromisoformat(event["time"]) > datetime.fromisoformat(round["time"])
             if not (is_later and (event["alarm"], event["time"]) in own_times):
                 yield f"event {number} has the time {event['time']}, and its round {round['time']}"

@@ -6,6 +6,7 @@ import math
 from bisect import bisect_left
 from collections import defaultdict
 from datetime import datetime
+from functools import cached_property
 from itertools import chain, pairwise
 
 LEAST_GAP_S = 2
@@ -41,6 +42,11 @@ class History:
         others = [event for event in self.events["shelved"] + self.events["reset"] if event["code"] == 200]
         return self.confirmed + others + self.events["insisted"]
 
+    @cached_property
+    def fed_alarms(self):
+        """Their ids. `fed.py` judges those alarms, and the other rules judge the mesh's."""
+        return {e["alarm"] for page in self.events["events"] for e in page["events"] if e.get("fed")}
+
     def newest_before(self, t):
         return max((number for number, first_s in self.first_s.items() if first_s < t), default=-1)
 
@@ -66,7 +72,7 @@ def verdicts(history, truth, lost=None):
     for content, round in history.bodies.items():
         if lost and content in excused and not any(lost.faults_of(round)):
             continue
-        for promise, text in truth.faults_of(round):
+        for promise, text in () if round.get("fed") else truth.faults_of(round):
             yield promise, f"{'round' if 'digest' in round else 'pending round'} {round['round']} {text}"
 
 

@@ -16,7 +16,11 @@ def _essence(verdict):
 def breaches(history, truth, faults, restored=False):
     """In a `restored` log, a late verdict under a lost revision is served as refused."""
     late = max((each["verdicts"] for each in history.events["late"]), key=len, default=[])
-    found = *_names(history), *_one_list(history, late), *_true(late, truth, restored)
+    found = (
+        *_names(history),
+        *_one_list(history, late),
+        *_true([each for each in late if not each.get("fed")], truth, restored),
+    )
     return [("late", text) for text in (*found, *_once(history, late), *_kept(history, late, faults))]
 
 

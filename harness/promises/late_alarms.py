@@ -15,12 +15,12 @@ from harness.promises.outliers import Episode, entries, in_steps
 
 def verdicts(history):
     late = max((each["verdicts"] for each in history.events["late"]), key=len, default=())
-    return [each for each in late if each["status"] != "refused"]
+    return [each for each in late if each["status"] != "refused" and not each.get("fed")]
 
 
 def served(history):
     events = {event["number"]: event for page in history.events["events"] for event in page["events"]}
-    return [event for _, event in sorted(events.items())]
+    return [event for _, event in sorted(events.items()) if not event.get("fed")]
 
 
 def sensors_of(event):

@@ -52,9 +52,8 @@ def ticks(history, truth):
 
 def _events(history):
     """By alarm."""
-    served = {event["number"]: event for page in history.events["events"] for event in page["events"]}
     own = defaultdict(list)
-    for _, event in sorted(served.items()):
+    for event in late_alarms.served(history):
         if event["alarm"].startswith("limit") and event["change"] in ("raised", "hidden", "reset"):
             own[event["alarm"]].append(event)
     return own

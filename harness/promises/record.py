@@ -15,6 +15,7 @@ import random
 import signal
 import time
 from contextlib import AsyncExitStack, suppress
+from datetime import datetime
 from itertools import count
 from pathlib import Path
 
@@ -32,7 +33,7 @@ OPERATOR_S = 0.2
 WATCH_S = 1.0
 PATIENCE_S = 0.3
 """An action with a key goes to the next station too when it has had no answer for this long."""
-EVENT_FIELDS = "number", "round", "time", "change", "alarm", "comment"
+EVENT_FIELDS = "number", "round", "time", "change", "alarm", "comment", "fed"
 RISE_FIELDS = *EVENT_FIELDS, "late", "sensors", "reading"
 SETTLE_S = 60.0
 """How long, at the end, the stations and followers have to reach the last round that anyone was served."""
@@ -63,7 +64,7 @@ class Recorder:
         if text not in self.hashes:
             self.hashes[text] = hashlib.sha256(text.encode()).hexdigest()[:16]
             self.log("body", hash=self.hashes[text], body=round)
-        if "digest" in round:
+        if "digest" in round and not round.get("fed"):
             self.newest = max(self.newest, round["round"])
         return round["round"], self.hashes[text]
 
@@ -198,7 +199,7 @@ class Recorder:
         """Returns how many came, or None if the station gave no page."""
         fields, page = await self.ask(station, f"/api/events?after={after}&limit=1000")
         events = [
-            {key: event[key] for key in (RISE_FIELDS if event["change"] == "raised" else EVENT_FIELDS)}
+            {key: event.get(key) for key in (RISE_FIELDS if event["change"] == "raised" else EVENT_FIELDS)}
             for event in page or ()
         ]
         self.log("events", **fields, after=after, audit=audit, events=events)
@@ -261,6 +262,27 @@ class Recorder:
             verdicts += page
         self.log("late", station=station, verdicts=verdicts)
 
+    async def read_fed(self, station, since_ms, audit=False):
+        """Returns from when to read on, or None if the station gave no page."""
+        fields, page = await self.ask(station, f"/api/fed?since_ms={since_ms}&limit=1000")
+        self.log("fed", **fields, audit=audit, rounds=[self.name(round) for round in page or ()])
+        if page:
+            return int(1000 * datetime.fromisoformat(page[-1]["time"]).timestamp()) + 1
+        return None if page is None else since_ms
+
+    async def tail_fed(self, station):
+        since_ms = 0
+        while True:
+            await asyncio.sleep(WATCH_S)
+            since_ms = await self.read_fed(station, since_ms) or since_ms
+
+    async def audit_fed(self, station):
+        since_ms, until_s = 0, time.time() + SETTLE_S
+        while (then_ms := await self.read_fed(station, since_ms, True)) != since_ms and time.time() < until_s:
+            since_ms = then_ms or since_ms
+        _, rows = await self.ask(station, "/api/archive?channel=pier")
+        self.log("archive", station=station, rows=rows)
+
     async def shelve(self, station, alarm, comment, rounds):
         """Returns whether that was confirmed."""
         if not (site := (await self.ask(station, "/api/site"))[1]):
@@ -315,18 +337,19 @@ def _acknowledgement(alarm):
 
 
 def _in_brief(listed):
-    alarms = listed["alarms"]
+    """Of the mesh's alarms."""
+    alarms = [each for each in listed["alarms"] if not each.get("fed")]
     return {
         "round": listed["round"],
         "notes": listed["notes"],
-        "whole": len(alarms) == sum(listed["counts"].values()),
+        "whole": len(listed["alarms"]) == sum(listed["counts"].values()),
         "states": {alarm["id"]: alarm["state"] for alarm in alarms},
         "resettable": [alarm["id"] for alarm in alarms if alarm["resettable"]],
         "shelves": {alarm["id"]: alarm["shelved"] for alarm in alarms if alarm["shelved"]},
     }
 
 
-async def record(urls, path, clients, seconds, token=None, webhook=None):
+async def record(urls, path, clients, seconds, token=None, webhook=None, fed=False):
     """Records for `seconds`, or until SIGTERM, and then audits every station."""
     stop = asyncio.Event()
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stop.set)
@@ -343,7 +366,7 @@ async def record(urls, path, clients, seconds, token=None, webhook=None):
             receiver = webhook and await stack.enter_async_context(Receiver(recorder.log).listening(webhook))
             followers = [group.create_task(recorder.follow(client)) for client in range(clients)]
             readers = recorder.read, recorder.read_pending, recorder.poll, recorder.tail
-            jobs = *readers, recorder.operate, recorder.insist, recorder.watch
+            jobs = *readers, recorder.operate, recorder.insist, recorder.watch, *[recorder.tail_fed] * fed
             others = [group.create_task(job(station)) for job in jobs for station in stations]
             others.append(group.create_task((fetcher := Fetcher(recorder)).run()))
             with suppress(TimeoutError):
@@ -352,6 +375,7 @@ async def record(urls, path, clients, seconds, token=None, webhook=None):
             recorder.ending = True
             last, until_s = recorder.newest, time.time() + SETTLE_S
             recorder.log("stop", last=last)
+            await asyncio.gather(*(recorder.audit_fed(station) for station in stations if fed))
             await asyncio.gather(*(recorder.audit(station, last, until_s) for station in stations))
             while min(recorder.followed.values(), default=last) < last and time.time() < until_s:
                 await asyncio.sleep(0.1)
@@ -380,10 +404,13 @@ def main():
     parser.add_argument(
         "--webhook", metavar="IP:PORT", help="listen here; the cluster's webhook must name it"
     )
+    parser.add_argument("--fed", action="store_true", help="the site has the driver's fed channel")
     options = parser.parse_args()
     urls = [url.rstrip("/") for url in options.urls]
     token = os.environ.get("ODDSPAN_TOKEN")
-    asyncio.run(record(urls, options.out, options.clients, options.seconds, token, options.webhook))
+    asyncio.run(
+        record(urls, options.out, options.clients, options.seconds, token, options.webhook, options.fed)
+    )
 
 
 if __name__ == "__main__":

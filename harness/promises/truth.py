@@ -29,7 +29,9 @@ def kth_gaps(values, k):
 
 
 class Truth:
-    """Reads clean tables only, with readings by round number, long or wide."""
+    """Reads clean tables only, with readings by round number, long or wide. It is of the mesh's side."""
+
+    is_fed = False
 
     def __init__(self, folder, control=None, revised=()):
         """`control` is the rounds.jsonl of the same site and seed, played with no fault of the cluster.
@@ -43,11 +45,11 @@ class Truth:
         self.names = list(dict.fromkeys(name for each in (folder, *revised) for name in _nodes(each)))
         """By number. A gateway takes one too, and is never in use."""
         self.number = {name: number for number, name in enumerate(self.names)}
-        table = readings(folder)
+        table, temperatures = self._tables(folder)
         self.values = self._by_round(table, table["round"].max() + 1)
         self.temperatures = np.full_like(self.values, np.nan)
-        if has_temperatures(folder):
-            self.temperatures = self._by_round(readings(folder, "temperatures"), len(self.values))
+        if temperatures is not None:
+            self.temperatures = self._by_round(temperatures, len(self.values))
             self.temperatures[(self.temperatures < -100) | (self.temperatures > 200)] = np.nan
         self.under = {0: self}
         """The truth under each revision."""
@@ -61,6 +63,9 @@ class Truth:
                 self.reinstalls.append(number)
                 installed_hops = hops
 
+    def _tables(self, folder):
+        return readings(folder), readings(folder, "temperatures") if has_temperatures(folder) else None
+
     def _by_round(self, table, rounds):
         table = table.filter(pl.col("sensor").is_in(self.names), pl.col("round") < rounds)
         values = np.full((rounds, len(self.names)), np.nan)
@@ -70,12 +75,14 @@ class Truth:
 
     def _take_terms(self, folder):
         settings = tomllib.loads((folder / "site.toml").read_text("utf-8"))
-        self.round_seconds, self.channels = settings.get("round_seconds", 30), settings["channels"]
+        self.round_seconds, channels = settings.get("round_seconds", 30), settings["channels"]
+        self.channels = {name: own for name, own in channels.items() if own.get("fed", False) == self.is_fed}
         self.alarms = {"on_rounds": 3, "off_rounds": 10, "unreached_rounds": 10} | settings.get("alarms", {})
         self.feed = {"carry_seconds": 3600, "save_values": True} | settings.get("feed", {})
         rows = {row["sensor"]: row | {"place": place} for place, row in enumerate(_roster(folder))}
-        relays = [name for name, row in rows.items() if row["channel"] not in self.channels]
-        self.relays, rows = self.mask(relays), {name: rows[name] for name in rows.keys() - relays}
+        relays = [name for name, row in rows.items() if row["channel"] not in channels and not self.is_fed]
+        self.relays = self.mask(relays)
+        rows = {name: row for name, row in rows.items() if row["channel"] in self.channels}
         roster = [rows.get(name, {}) for name in self.names]
         self.in_use = self.mask(rows)
         self.place = np.array([row.get("place", -1) for row in roster])

@@ -33,8 +33,9 @@ def breaches(history, found, speed):
     if not history.events["start"][0].get("webhook"):
         return
     changes = [change for body in handled(history) for change in body["changes"]]
-    rules = _of_rounds(history, changes, found), _of_actions(history, changes), _shelves(history, changes)
-    for text in chain(_repeats(history), _dates(history, changes, speed), *rules):
+    own = [change for change in changes if not change.get("fed")]
+    rules = _of_rounds(history, own, found), _of_actions(history, changes), _shelves(history, own)
+    for text in chain(_repeats(history), _dates(history, own, speed), *rules):
         yield "webhook", text
 
 

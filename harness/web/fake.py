@@ -28,6 +28,7 @@ from oddspan.api.backend import Conflict, WebOptions
 from oddspan.api.holdings import Holding
 from oddspan.api.models import DiskSpace, Status
 from oddspan.api.revocations import Revocations
+from oddspan.api.times import iso
 from oddspan.detect import exact
 from oddspan.detect.exact import StepOutlier
 from oddspan.detect.query import ChannelQuery
@@ -45,7 +46,7 @@ from oddspan.log.decision import (
     refused,
     time_of,
 )
-from oddspan.log.late import is_late, late_body, late_id, verdict_digest
+from oddspan.log.late import FED, id_of, is_late, late_body, verdict_digest, verdict_of
 from oddspan.log.notes import Barred
 from oddspan.log.record import LogHead
 from oddspan.log.revisions import notes_of
@@ -143,6 +144,7 @@ class Log:
         self.id, self.tip = secrets.token_hex(8), LogHead()
         self.saving, self.leader, self.pending_late = True, "a", []
         self.late, self.last_loss, self.kept = (), 0, 0
+        self.fed, self.feed_standstill = (), None
         self.holding = lambda mesh: Holding()
         self.listeners = []
         self._lock = threading.RLock()
@@ -186,7 +188,8 @@ class Log:
             self._append(self.notes, self.tip.next_note(note_id or str(self.tip.notes), body))
 
     def save_late(self, decision):
-        self.save_note(late_body(decision.encode()), late_id(verdict_digest(decision)))
+        """Or a fed round."""
+        self.save_note(late_body(decision.encode()), id_of(verdict_digest(decision), decision.encode()))
 
     def notes_of(self, kind):
         """The contents of the notes of one class, such as `Action` or `Findings`."""
@@ -211,6 +214,8 @@ class Log:
         chain.append(link)
         if chain is self.notes and is_late(link):
             self.late = (*self.late, link)
+        elif chain is self.notes and link.id.startswith(FED):
+            self.fed = (*self.fed, link)
         self.tip = self.tip.after([link])
         self.wake()
 
@@ -247,6 +252,7 @@ class FakeBackend:
     def status(self):
         log = self.log
         tip = self.frozen or log.tip
+        fed = [note for note in log.fed if note.number < tip.notes]
         return Status(
             name=self.name,
             leader=log.leader,
@@ -264,6 +270,9 @@ class FakeBackend:
             warning=self.warning,
             stalls=self.stalls,
             disk=self.disk,
+            fed=len(fed),
+            last_fed=iso(verdict_of(fed[-1]).time_ms) if fed else None,
+            feed_standstill=log.feed_standstill,
         )
 
     def start_time(self):
@@ -290,6 +299,9 @@ class FakeBackend:
 
     def late(self, first, limit):
         return self.log.late[first : first + limit]
+
+    def fed(self, after, limit):
+        return sorted((note for note in self.log.fed if note.id > after), key=lambda note: note.id)[:limit]
 
     def borrowed(self, seal):
         return self.lent.get(seal)

@@ -40,7 +40,7 @@ from oddspan.api.models import (
     Works,
 )
 from oddspan.api.periods import NEVER_MS
-from oddspan.api.times import iso
+from oddspan.api.times import iso, time_ms_of
 from oddspan.api.trends import with_histograms
 from oddspan.errors import UserError
 from oddspan.net.outbound import UNUSABLE, route_to
@@ -209,6 +209,18 @@ class StationSource:
             if client.get(f"{self._url}/api/late/rounds?limit=0").status_code == httpx.codes.NOT_FOUND:
                 return iter(())
         return map(int, self._pages("late/rounds", -1, self.status().late))
+
+    def fed(self, since_ms: int, until_ms: int, values: bool = False) -> Iterator[bytes]:
+        self.catch_up()
+        with self._reading() as client:
+            path, is_fed = "fed/values" if values else "fed", bool(self.status().fed)
+            while is_fed and (
+                page := self._page(
+                    client, path, list[msgspec.Raw], since_ms=since_ms, until_ms=until_ms, limit=_PAGE
+                )
+            ):
+                yield from map(bytes, page)
+                since_ms = time_ms_of(bytes(page[-1])) + 1
 
     def events(self, first_round: int = 0, open_in: int = 0) -> Iterator[bytes]:
         with self._reading() as client:

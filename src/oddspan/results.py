@@ -7,7 +7,7 @@ from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, replace
 from datetime import UTC, date, datetime, time, timedelta
-from itertools import islice, takewhile
+from itertools import groupby, islice, takewhile
 from pathlib import Path
 from typing import TYPE_CHECKING, Final, Literal
 
@@ -114,6 +114,32 @@ class Results:
         earliest, latest = moment(start or date.min, time.min), moment(end or date.max, time.max)
         verdicts = (decode(body, Round) for body in self._source.late())
         return (each for each in verdicts if earliest <= moment(each.time, time.min) <= latest)
+
+    def fed(self, start: When | None = None, end: When | None = None) -> Iterator[Round]:
+        """The rounds of the fed channels beside a mesh, within limits as in `select`, in the order of time.
+
+        The `round` of each is its `tick`.
+        """
+        return (decode(body, Round) for body in self._source.fed(*span_ms(start, end)))
+
+    def fullest_fed(self, start: When | None = None, end: When | None = None) -> Iterator[Round]:
+        """As `fullest`, with one for each time."""
+        late = dict[str, list[Round]]()
+        for each in (each for each in self.late(start, end) if each.fed):
+            late.setdefault(each.time, []).append(each)
+        for when, (own, *others) in groupby(self.fed(start, end), lambda each: each.time):
+            yield _fullest(own, [*others, *late.pop(when, ())])
+
+    def fed_rows(
+        self, table: tables.Table, start: When | None = None, end: When | None = None
+    ) -> Iterator[tables.Row]:
+        """As `rows`, of the fed rounds."""
+        if table != "values":
+            return tables.rows(self.fed(start, end), table, self.meanings())
+        return tables.value_rows(self.fed_values(start, end), self.meanings())
+
+    def fed_values(self, start: When | None = None, end: When | None = None) -> Iterator[RoundValues]:
+        return (decode(body, RoundValues) for body in self._source.fed(*span_ms(start, end), values=True))
 
     def fullest(self, rounds: Rounds | None = None) -> Iterator[Round]:
         """For each round, the verdict on it that covers most, be that its own or a late one.
@@ -361,7 +387,9 @@ def run(
 
 def _fullest(own: Round, late: list[Round]) -> Round:
     alike = [
-        each for each in late if each.time == own.time or (each.clock, each.tick) == (own.clock, own.tick)
+        each
+        for each in late
+        if each.fed == own.fed and (each.time == own.time or (each.clock, each.tick) == (own.clock, own.tick))
     ]
     if not (verdicts := [each for each in (own, *alike) if each.status != "refused"]) or not alike:
         return own

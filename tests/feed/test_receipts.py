@@ -27,6 +27,7 @@ from oddspan.site.history import History
 from oddspan.station.intake import Intake
 
 CLOCK = 11
+LONE_FEED = SimpleNamespace(feed=False, feed_name="gateway_0")
 
 
 def offer(stations, decision, last_loss=None):
@@ -124,7 +125,7 @@ def test_a_leader_that_saves_nothing_holds_up_no_verdict_for_long(begin, path, m
     bench.run()
     monkeypatch.setattr(link, "Uplink", lambda *_: None)
     monkeypatch.setattr(link.FeedLink, "voice", bench.voice)
-    own = link.FeedLink(SimpleNamespace(peer_name=str), bench.history.site, bench.spool, lambda: None)
+    own = link.FeedLink(LONE_FEED, bench.history.site, bench.spool, lambda: None)
     assert own.room == 0
     monkeypatch.setattr(link, "STALLED_S", 0)
     assert own.room > 0
@@ -134,7 +135,7 @@ def test_the_beats_of_a_feed_that_hangs_tell_of_a_standstill(begin, monkeypatch)
     (bench, _), sent, clock = begin(), [], SimpleNamespace(monotonic=lambda: 0)
     monkeypatch.setattr(link, "time", clock)
     monkeypatch.setattr(link, "Uplink", lambda *given: SimpleNamespace(send=sent.append, beat=given[-1]))
-    own = link.FeedLink(SimpleNamespace(peer_name=str), bench.history.site, bench.spool, lambda: None)
+    own = link.FeedLink(LONE_FEED, bench.history.site, bench.spool, lambda: None)
     own.uplink.beat()
     clock.monotonic = lambda: 60
     own.uplink.beat()
@@ -152,7 +153,7 @@ def test_a_feed_that_starts_beside_a_lone_station_takes_up_the_revisions_that_it
     monkeypatch.setattr(link, "Uplink", lambda *_: SimpleNamespace(send=lambda *_: None))
 
     def hearing(reply):
-        own = link.FeedLink(SimpleNamespace(peer_name=str), first.site, bench.spool, lambda: None)
+        own = link.FeedLink(LONE_FEED, first.site, bench.spool, lambda: None)
         own._receive("a", reply)
         return own.history
 

@@ -51,7 +51,9 @@ def test_damage_and_threads_that_hang_are_stalls(disk_s, port_server_s, damage, 
     backend = StationBackend(
         SimpleNamespace(replica_node=replica_node, busy_s=disk_s, revisions=revisions),
         SimpleNamespace(
-            port_server=SimpleNamespace(standstill=None, intake=SimpleNamespace(fed=None)),
+            port_server=SimpleNamespace(
+                standstill=None, feed_standstill=None, intake=SimpleNamespace(fed=None)
+            ),
             busy_s=port_server_s,
             unqueued=UnqueuedVerdicts(),
         ),

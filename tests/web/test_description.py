@@ -9,6 +9,7 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 from harness.archives import save_medians, unruly_batches
+from harness.side_trials import two_sided, verdict
 from harness.web.fake import decide, decide_exactly, served
 from harness.web.helpers import eventually, get, http, small_site
 from oddspan.history.fetches import Fetches, snapshot_request
@@ -48,6 +49,13 @@ def url(tmp_path_factory):
         yield cluster.urls[0]
 
 
+@pytest.fixture
+def fed_url(tmp_path):
+    with served(two_sided(tmp_path / "site"), tmp_path, token="t" * 16, local=True) as cluster:
+        cluster.save_late(verdict(cluster.site, True, 0, np.array([400.0, *[600] * 8])))
+        yield cluster.urls[0]
+
+
 def fits(value, schema, schemas):
     if "$ref" in schema:
         return fits(value, schemas[schema["$ref"].rpartition("/")[2]], schemas)
@@ -64,20 +72,21 @@ def fits(value, schema, schemas):
     return value in schema.get("enum", [value])
 
 
-def test_every_answer_fits_its_schema(url):
+def test_every_answer_fits_its_schema(url, fed_url):
     description = get(f"{url}/openapi.json")
     checked = 0
     for path, methods in description["paths"].items():
         content = methods.get("get", {"responses": {"200": {"content": {}}}})["responses"]["200"]["content"]
         if "application/json" in content:
             named = {"name": "S2"} if "sensor" in path else {}
-            answer = get(url + path.replace("{number}", "3"), token="t" * 16, **named)
+            station = fed_url if path.startswith("/api/fed") else url
+            answer = get(station + path.replace("{number}", "3"), token="t" * 16, **named)
             assert answer
             assert fits(
                 answer, content["application/json"]["schema"], description["components"]["schemas"]
             ), path
             checked += 1
-    assert checked == 38
+    assert checked == 41
 
 
 def test_the_manual_names_every_route_and_metric(url):

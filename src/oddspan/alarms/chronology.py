@@ -94,9 +94,15 @@ class Chronology(Struct, omit_defaults=True):
         if is_rival := earlier is not None and (bool(decision.rivals) or own.rivals(earlier)):
             nearest = sorted(self.rivalled, key=lambda each: abs(each[1] - instant))[:_RIVALLED_RANGES]
             self.rivalled = union(sorted(nearest), [(instant, instant + 1)])
+        rivals, time_ms = (decision.rivals or site.roster) * is_rival, decision.time_ms
         return Placement(
-            instant, late, own, earlier, (decision.rivals or site.roster) * is_rival, set_back, self
+            instant, late, own, earlier, rivals, set_back, self, time_ms if late or decision.fed else None
         )
+
+    def has_passed(self, decision: Decision) -> bool:
+        """Whether a round of its clock has had its tick, or a later one."""
+        offset = self.offsets.get(decision.clock)
+        return offset is not None and self.newest is not None and decision.tick + offset <= self.newest
 
     def has_met(self, late: Decision, site: Site) -> bool:
         """Whether it has had any verdict on that one's instant."""
@@ -191,6 +197,8 @@ class Placement(NamedTuple):
     set_back: Ranges
     """Those whose second readings begin here. What had ended before has no part in their next spell."""
     chronology: Chronology
+    time_ms: int | None = None
+    """Its own, unless it has a round's number to be dated by."""
 
     @property
     def is_last(self) -> bool:

@@ -149,6 +149,8 @@ class StoredAlarm(Struct, frozen=True, array_like=True, omit_defaults=True):
     """A fuller verdict has overruled the listings that last raised it."""
     drifts: tuple[StoredDrift, ...] = ()
     """The furthest first."""
+    cleared_ms: int | None = None
+    """The time of the fed round that ended it."""
 
     @property
     def id(self) -> str:

@@ -22,7 +22,7 @@ from oddspan.alarms.stretches import is_among
 from oddspan.alarms.works import Booking
 from oddspan.api.models import WorksKind
 from oddspan.log.decision import Decision
-from oddspan.log.late import is_late, verdict_of
+from oddspan.log.late import is_verdict, verdict_of
 from oddspan.log.record import Note, is_placeholder
 from oddspan.log.revisions import revision_id
 from oddspan.protocol.battery import PARTS
@@ -122,13 +122,13 @@ class AlarmJudge:
 
     @property
     def _site(self) -> Site:
-        """Under the last round's revision."""
-        return self._history.sites[self._panel.tracker.revision]
+        """Under the last round's revision, of the side that is further."""
+        return self._history.sites[self._panel.revision]
 
     @property
     def _latest_site(self) -> Site:
         """Under the last revision that is saved before this place."""
-        return self._history.sites[max(self._memory.saved_revision, self._panel.tracker.revision)]
+        return self._history.sites[max(self._memory.saved_revision, self._panel.revision)]
 
     def take_round(self, decision: Decision) -> None:
         memory, site = self._memory, self._history.sites[decision.revision]
@@ -149,7 +149,7 @@ class AlarmJudge:
         if is_placeholder(note) and (body := self._facts.act_in(note.number)):
             note = replace(note, body=body)
         content = decoded(_NOTE, note.body)
-        if is_late(note):
+        if is_verdict(note):
             verdict = verdict_of(note)
             site = self._history.sites[verdict.revision]
             self._recall_round(verdict, site, log)
@@ -170,10 +170,10 @@ class AlarmJudge:
     def _recall_round(self, late: Decision, site: Site, log: ReadableLog) -> None:
         """What its round has read counts once, also if that came before an earlier release's checkpoint."""
         tracker = self._panel.tracker
-        if late.status == "refused" or tracker.has_met(late, site):
+        if late.status == "refused" or late.fed or tracker.has_met(late, site):
             return
         if round := round_beside(log, late, self._memory.mark.rounds):
-            then = self._history.sites[round.revision]
+            then = self._history.sites[round.revision].side()
             tracker.chronology.take(round, then, tracker.chronology.place(round, then, True), True)
 
     def _go_past(self, finding: Finding, rounds: int = 0, notes: int = 0) -> None:

@@ -20,6 +20,7 @@ from typing import Final, NamedTuple
 
 from msgspec import Struct
 
+from oddspan.alarms.chronology import Placement
 from oddspan.alarms.events import AlarmId, Rise, StoredEvent
 from oddspan.site.model import Site
 
@@ -124,9 +125,9 @@ class Latch(Struct, array_like=True):
     def resettable(self) -> bool:
         return self.settled or self.release is not None
 
-    def take(self, finding: Observation, place: LogPlace, instant: int, site: Site) -> bool:
+    def take(self, finding: Observation, place: LogPlace, at: Placement, site: Site) -> bool:
         """Returns whether it must now be announced as resettable. A late verdict takes no release back."""
-        if place.note is None or finding.release or finding.condition is Condition.PRESENT:
+        if not at.late or finding.release or finding.condition is Condition.PRESENT:
             self.release = finding.release
         if finding.condition is Condition.PRESENT:
             (self.last_present, self.present_note), self.absent_rounds, self.settled = place, 0, False
@@ -134,8 +135,8 @@ class Latch(Struct, array_like=True):
         elif finding.condition is Condition.ABSENT and not self.settled:
             if not self.absent_rounds and self.revision not in (None, site.revision):
                 self.gone_with = site.revision
-            if place.note is None or self.counted is None or instant > self.counted:
-                self.absent_rounds, self.counted = self.absent_rounds + 1, instant
+            if not at.late or self.counted is None or at.instant > self.counted:
+                self.absent_rounds, self.counted = self.absent_rounds + 1, at.instant
             self.settled = self.absent_rounds >= site.alarms.off_rounds and not finding.lasts
         is_news = self.resettable and not self.announced
         self.announced |= is_news

@@ -144,7 +144,7 @@ class LimitAlarms(Struct, omit_defaults=True):
                 for limit, own in listed.items()
             }
         )
-        beyond, time_ms = union(*listed.values()), decision.time_ms if at.late else None
+        beyond, time_ms = union(*listed.values()), at.time_ms
         fresh = at.fresh(union(beyond, common(at.own.read, self._sensors)))
         rivals = [] if decision.reason == PEAKS else at.rivals  # A peak is no newer than its time says.
         second = without(common(common(rivals, at.own.read), union(beyond, *self.second.values())), fresh)
@@ -179,12 +179,16 @@ class LimitAlarms(Struct, omit_defaults=True):
             self.growth.tell(told, grown, decision, round)
         stirred, stale = union(*new.values(), *due.values()), without(union(*self.now.values()), beyond)
         lasting = sensors_of(self.swings.lasting())
+        # The mesh's rounds may stand still, so beside them a rest is counted in the feed's own.
+        count = (at.chronology.newest or 0) if decision.fed else round
         for incident in self.incidents.values():
+            if decision.fed and incident.raised is not None:
+                incident.raised = min(incident.raised, count)
             self._follow(incident, values, union(fresh, without(second, stale)), site)
             if spells and common(incident.sensors, union(*spells.values())):
                 news.relapsed.append(incident.alarm)
-            if incident.must_rise(round, site.alarms.off_rounds):
-                news.rises.append(incident.rise(round, site))
+            if incident.must_rise(count, site.alarms.off_rounds):
+                news.rises.append(incident.rise(count, site))
             is_current = not at.late and site.revision >= max(revision, incident.revision)
             finding = _finding(incident, stirred, common(fresh, at.own.read), site, is_current)
             news.findings[incident.alarm] = finding._replace(lasts=bool(common(incident.sensors, lasting)))

@@ -112,7 +112,7 @@ class OutlierAlarms(Struct, omit_defaults=True):
         self, decision: Decision, site: Site, latest: Site, instant: int, round: int, late: Chronology | None
     ) -> OutlierEvidence:
         """Call this before `take`. `round` is the last. A `late` verdict comes with what has gone before."""
-        values = table_of(decision, site, instant, round, decision.time_ms if late else None)
+        values = table_of(decision, site, instant, round, decision.time_ms if late or decision.fed else None)
         if not peers.has_every_value(decision, values.shape[1], site):
             return OutlierEvidence(decision, set(), {}, values, {}, latest)
         if late:
@@ -257,7 +257,7 @@ class OutlierAlarms(Struct, omit_defaults=True):
         heed: OperatorState,
         news: LatchNews,
     ) -> None:
-        mark, is_again, time_ms = found.mark, sensor in self.cases, found.last.time_ms if at.late else None
+        mark, is_again, time_ms = found.mark, sensor in self.cases, at.time_ms and found.last.time_ms
         case = self.cases[sensor] if is_again else self._open(sensor, course, found, round, time_ms, heed)
         if is_again and not found.former:
             news.relapsed.append(case.alarm)

@@ -4,7 +4,8 @@ Every change of an alarm is made by `apply`, from an event. So a panel that is g
 holds the same alarms and shelves as the one that made them.
 """
 
-from collections.abc import Callable, Iterable
+from collections import ChainMap
+from collections.abc import Callable, Iterable, Mapping
 from typing import Final
 
 from msgspec import Struct, field
@@ -13,12 +14,13 @@ from msgspec.structs import replace
 from oddspan.alarms.absences import absence_severity
 from oddspan.alarms.drifts import DAY_MS, SHOWN_DRIFTS, DriftCheck
 from oddspan.alarms.events import GROUP, AlarmId, Rise, Shelf, StoredAction, StoredAlarm, StoredEvent
-from oddspan.alarms.latch import LogPlace, OperatorState, Seen
+from oddspan.alarms.latch import Latch, LogPlace, OperatorState, Seen
 from oddspan.alarms.notes import Act
 from oddspan.alarms.rules import LATCHED, Step, Tracker
+from oddspan.alarms.samples import under
 from oddspan.alarms.stretches import common, is_among, union, without
 from oddspan.api.models import ChangeKind
-from oddspan.log.decision import Decision, Ranges, ranges
+from oddspan.log.decision import ChannelVerdict, Decision, Ranges, ranges
 from oddspan.site.model import Site
 
 ENDED_ALARMS: Final = 1024
@@ -30,6 +32,8 @@ _ABSENCES: Final = {
     "low_battery": "with a low battery",
     "stuck": "stuck",
 }
+_NO_FEED: Final = -1
+"""No feed's clock has this id."""
 Find = Callable[[str], StoredAlarm | None]
 """Looks up an id that the panel lacks: that of a closed alarm, or another name of any."""
 
@@ -62,6 +66,31 @@ class Panel(Struct, omit_defaults=True):
     """From how many rounds and notes the log went on after its last loss."""
     uncleared: list[AlarmId] = field(default_factory=list)
     """Absences that it had cleared, and that the saved events have not. They clear with the next round."""
+    fed: Tracker | None = None
+    """Of the fed channels beside a mesh. It goes by their rounds, so neither side waits for the other."""
+
+    @property
+    def trackers(self) -> list[Tracker]:
+        return [self.tracker, self.fed] if self.fed else [self.tracker]
+
+    @property
+    def latches(self) -> Mapping[str, Latch]:
+        return ChainMap(self.tracker.latches, self.fed.latches) if self.fed else self.tracker.latches
+
+    @property
+    def revision(self) -> int:
+        """The latest under which either side has had a round."""
+        return max(each.revision for each in self.trackers)
+
+    def tracker_of(self, name: str) -> Tracker:
+        """Of an active alarm."""
+        return self.fed if self.fed and self.fed.follows(name) else self.tracker
+
+    def wanting(self) -> dict[AlarmId, Ranges]:
+        return {name: sensors for each in self.trackers for name, sensors in each.wanting().items()}
+
+    def resettable(self) -> list[str]:
+        return [name for each in self.trackers for name in each.resettable()]
 
     def apply(self, event: StoredEvent) -> list[StoredAlarm]:
         """Returns the alarms that the event changes, its own first."""
@@ -118,12 +147,16 @@ class Panel(Struct, omit_defaults=True):
             found = (own or {}).get(alarm.id)
             return found if found and found.last_rise == self.unpaged.get(alarm.id) else alarm
 
-        self.tracker.rounds, self.tracker.revision = rounds, site.revision
+        self.tracker.rounds = rounds
+        self.tracker.revision = self.tracker.revision if self.fed else site.revision
         # A sensor that was back may have left one shared alarm, and have raised a later one.
         alarms = sorted(map(as_due, self.alarms.values()), key=lambda each: -each.origin.alarm.raised)
-        active = (each for each in alarms if each.cleared is None and each.origin.alarm not in self.uncleared)
+        active = [each for each in alarms if each.cleared is None and each.origin.alarm not in self.uncleared]
+        sides = {each.id: self._side_of(each.origin, site)[0] for each in active}
         due = {rise.alarm.sensor for rise in self.unraised if without(rise.sensors, self._over_since(rise))}
-        self.tracker.take_over([(each, is_own(each)) for each in active], due, site, notes)
+        for tracker in self.trackers:
+            its = [(each, is_own(each)) for each in active if sides[each.id] is tracker]
+            tracker.take_over(its, due, site.side(tracker is self.fed), notes)
         self.paged |= {each.id: each.origin.alarm.raised for each in alarms}
 
     def now(self, alarm: StoredAlarm) -> StoredAlarm:
@@ -131,7 +164,7 @@ class Panel(Struct, omit_defaults=True):
         shelf = self.shelves.get(alarm.tag)
         if alarm.shelf and shelf and shelf.act == alarm.shelf.act:
             alarm = replace(alarm, shelf=shelf)
-        return self.tracker.now(alarm)
+        return (self.fed if self.fed and alarm.id in self.fed.latches else self.tracker).now(alarm)
 
     def take_round(self, decision: Decision, site: Site) -> list[StoredEvent]:
         """`site` is under the decision's revision."""
@@ -141,19 +174,33 @@ class Panel(Struct, omit_defaults=True):
         self.paged = {name: round for name, round in self.paged.items() if round > decision.round}
         freed, events = self._unshelve(self._over_with_round(site))
         events += self._events_of(step) + self._unmute(freed, None)
-        return events + self._raise_restored_absences(decision)
+        events += self._raise_restored_absences(self.tracker, decision)
+        if self.fed and self.fed.revision < site.revision and not site.fed:
+            events += self.take_late(_without_sensors(decision), site, self.alarms.get)
+        return events
 
     def take_late(
         self, decision: Decision, site: Site, find: Find, note: int = 0, latest: Site | None = None
     ) -> list[StoredEvent]:
         """Its events come after the last round, so other alarms may have the ids that they would take."""
-        if decision.status == "refused":
+        tracker, excused = self.tracker, None
+        if decision.fed:
+            tracker, schedule = self._fed_tracker(), self.tracker.schedule
+            is_past = tracker.chronology.has_passed(decision) or decision.revision < tracker.revision
+            decision = replace(decision.numbered(self._round), in_turn=decision.in_turn and not is_past)
+            excused = schedule.out_of_service_at(decision.time_ms and decision.time_ms - schedule.lag_ms)
+        if decision.status == "refused" and not decision.in_turn:
             return []
-        step = self.tracker.take(
-            decision, site, self._heed(lambda name: name in self.paged or find(name)), note, latest
+        heed, latest = (
+            self._heed(lambda name: name in self.paged or find(name)),
+            latest and under(latest, tracker.revision),
         )
+        step = tracker.take(decision, site, heed, note, latest, excused)
         self.paged |= {str(rise.alarm): rise.alarm.raised for rise in step.raised}
-        return self._events_of(step)
+        if not decision.in_turn:
+            return self._events_of(step)
+        events = self._events_of(step, decision.time_ms) + self._raise_restored_absences(tracker, decision)
+        return [replace(each, time_ms=decision.time_ms) for each in events]
 
     def take_drifts(self, check: DriftCheck, site: Site, find: Find) -> list[StoredEvent]:
         """The sensors of one day share an alarm, which is dated by that day's end."""
@@ -174,8 +221,8 @@ class Panel(Struct, omit_defaults=True):
         self.paged[str(rise.alarm)] = rise.alarm.raised
         if not (sensors := self.uncovered(rise, site)):
             return []
-        rise = rise._replace(sensors=sensors, escalated=False)
-        self.tracker.adopt(
+        rise, (tracker, site) = rise._replace(sensors=sensors, escalated=False), self._side_of(rise, site)
+        tracker.adopt(
             StoredAlarm(rise, rise.severity, uncertain=bool(rise.reading and not rise.reading.certain)), site
         )
         return [self._raise(rise)]
@@ -183,18 +230,20 @@ class Panel(Struct, omit_defaults=True):
     def raise_unraised(self, site: Site, note: int | None) -> list[StoredEvent]:
         rises, further, self.unraised, self.unpaged = self.unraised, self.unpaged, [], {}
         events = [event for rise in rises for event in self.adopt(rise, site)]
-        for name in sorted(further.keys() & self.tracker.latches.keys()):
-            self.tracker.latches[name].announced = False
+        for name in sorted(further.keys() & self.latches.keys()):
+            self.latches[name].announced = False
             events.append(self._raise_again(further[name], note))
         return events
 
     def uncovered(self, rise: Rise, site: Site) -> Ranges:
         """Those of its sensors that have had no alarm of its kind since it rose."""
-        return without(self.tracker.unalarmed(rise, site), self._over_since(rise))
+        tracker, site = self._side_of(rise, site)
+        return without(tracker.unalarmed(rise, site), self._over_since(rise))
 
     def covering(self, rise: Rise) -> AlarmId | None:
         """An alarm of the same kind that has any of its sensors, and is active or has ended since it rose."""
-        alike = (each for each in self.tracker.active().items() if each[0].kind == rise.alarm.kind)
+        active = (each for tracker in self.trackers for each in tracker.active().items())
+        alike = (each for each in active if each[0].kind == rise.alarm.kind)
         return next(
             (name for name, own in (*alike, *self._ended_since(rise)) if common(own, rise.sensors)), None
         )
@@ -240,7 +289,7 @@ class Panel(Struct, omit_defaults=True):
             first = note if alarm.acknowledged is None else alarm.acknowledged
             events.append(self._record(act.change, replace(alarm, acknowledged=first), note))
             if act.reset:
-                self.tracker.reset(alarm.origin.alarm)
+                self.tracker_of(alarm.id).reset(alarm.origin.alarm)
                 reason = f"reset by {act.operator or 'an operator'}"
                 ended = replace(events[-1].alarm, cleared=self._round, resettable=False, reason=reason)
                 events.append(self._record("cleared", ended, note))
@@ -262,15 +311,26 @@ class Panel(Struct, omit_defaults=True):
         """
         self.restored = rounds, notes
         freed, events = self._unshelve(tag for tag, shelf in self.shelves.items() if shelf.act < notes)
-        for alarm in map(self.alarms.__getitem__, self.tracker.latches):
+        for alarm in map(self.alarms.__getitem__, self.latches):
             if self._is_restored(alarm):
                 self.once_seen.add(alarm.id)
-                self.tracker.rearm(alarm.origin.alarm)
+                self.tracker_of(alarm.id).rearm(alarm.origin.alarm)
         return events + self._unmute(freed, note)
 
     @property
     def _round(self) -> int:
         return self.tracker.round
+
+    def _fed_tracker(self) -> Tracker:
+        """Its events come after the mesh's last round."""
+        self.fed = self.fed or Tracker()
+        self.fed.rounds = self._round + 1
+        return self.fed
+
+    def _side_of(self, rise: Rise, site: Site) -> tuple[Tracker, Site]:
+        if is_fed(rise, site):
+            return self._fed_tracker(), site.side(True)
+        return self.tracker, site.side()
 
     def _is_restored(self, alarm: StoredAlarm) -> bool:
         """It is from before the last loss, and has neither risen nor been set aside since."""
@@ -279,9 +339,9 @@ class Panel(Struct, omit_defaults=True):
         is_seen = alarm.shelf or (alarm.acknowledged is not None and alarm.acknowledged >= notes)
         return rose < rounds and not is_seen
 
-    def _raise_restored_absences(self, decision: Decision) -> list[StoredEvent]:
+    def _raise_restored_absences(self, tracker: Tracker, decision: Decision) -> list[StoredEvent]:
         """Their sensors may have come back and failed again in what was lost, under an alarm that is gone."""
-        names = self.tracker.unexcused(decision) if self.restored else []
+        names = tracker.unexcused(decision) if self.restored else []
         restored = filter(self._is_restored, [self.alarms[str(name)] for name in names])
         return [self._raise(each.last_rise._replace(escalated=True)) for each in restored]
 
@@ -298,23 +358,23 @@ class Panel(Struct, omit_defaults=True):
         acknowledged = {name for name, each in self.alarms.items() if each.acknowledged is not None}
         return OperatorState(acknowledged | self.once_seen, self.shelves, is_taken)
 
-    def _events_of(self, step: Step) -> list[StoredEvent]:
+    def _events_of(self, step: Step, time_ms: int | None = None) -> list[StoredEvent]:
         events = []
         for name, ending in step.cleared.items():
             ended_by, reason = ending or (None, None)
             ended = replace(self.alarms[str(name)], cleared=self._round, ended_by=ended_by, reason=reason)
-            events.append(self._record("cleared", ended))
+            events.append(self._record("cleared", replace(ended, cleared_ms=time_ms)))
         events += [self._raise(rise) for rise in step.raised]
         return events + [self._record(change, self.alarms[str(name)]) for change, name in step.remarked]
 
     def _unmute(self, alarms: list[StoredAlarm], note: int | None) -> list[StoredEvent]:
         """What rose under a shelf that has ended rises again, so that it pages."""
         muted = [self.alarms[each.id] for each in alarms if each.id in self.muted]
-        due = [each for each in muted if each.state == "new" and each.id in self.tracker.latches]
+        due = [each for each in muted if each.state == "new" and each.id in self.latches]
         return [self._raise_again(each.last_rise, note) for each in due]
 
     def _raise_again(self, rise: Rise, note: int | None) -> StoredEvent:
-        self.tracker.latches[str(rise.alarm)].worsened = LogPlace(self._round, note)
+        self.latches[str(rise.alarm)].worsened = LogPlace(self._round, note)
         return self._raise(rise._replace(escalated=True))
 
     def _title(self, alarm: StoredAlarm, site: Site) -> str:
@@ -325,12 +385,12 @@ class Panel(Struct, omit_defaults=True):
         if rise.alarm.kind == "drift":
             return f"{_who(rise.sensors, site)} drifting"
         absence = _ABSENCES[rise.alarm.kind]
-        if wanting := self.tracker.wanting().get(rise.alarm) if alarm.cleared is None else rise.sensors:
+        if wanting := self.wanting().get(rise.alarm) if alarm.cleared is None else rise.sensors:
             return f"{_who(wanting, site)} {absence}"
         return f"{_who(rise.sensors, site)} back after being {absence}"
 
     def _record(self, change: ChangeKind, alarm: StoredAlarm, act: int | None = None) -> StoredEvent:
-        event = StoredEvent(change, self._round, self.tracker.revision, self.now(alarm), act)
+        event = StoredEvent(change, self._round, self.revision, self.now(alarm), act)
         self.quiet += self.apply(event)[1:]
         return event
 
@@ -384,13 +444,29 @@ class Panel(Struct, omit_defaults=True):
                 alarm.acknowledged is None or act.seen_round is None
             )
             return None if is_harmless else "has already ended"
-        latch = self.tracker.latches.get(alarm.id)
+        latch = self.latches.get(alarm.id)
         worsened = latch.worsened if latch else alarm.escalation and LogPlace(alarm.escalation[0])
         if worsened and seen.misses(worsened):
             return "was raised again, or failed again, after you saw it; look at it once more"
         if not act.reset:
             return None
         return latch.why_no_reset(seen) if latch else "clears by itself, and cannot be reset"
+
+
+def is_fed(rise: Rise, latest: Site) -> bool:
+    """An alarm stays with the side that raised it. A drift is found for both at once, and is the mesh's."""
+    if not latest.has_sides or rise.alarm.kind == "drift":
+        return False
+    return bool(common(rise.sensors[:1], under(latest, rise.revision).fed))
+
+
+def _without_sensors(round: Decision) -> Decision:
+    """In place of the fed round that ends the alarms of the last fed channel, as its feed may be gone."""
+    channels = [ChannelVerdict(True, [], []) for _ in round.channels]
+    empty = Decision(
+        0, "complete", None, 0, 0, [], [], channels, revision=round.revision, time_ms=round.time_ms
+    )
+    return replace(empty, clock=_NO_FEED, tick_offset=round.round, fed=True, in_turn=True)
 
 
 def _who(sensors: Ranges, site: Site) -> str:

@@ -105,25 +105,28 @@ class Tracker(Struct, omit_defaults=True):
         heed: OperatorState = UNHEEDED,
         note: int | None = None,
         latest: Site | None = None,
+        out_of_service: Ranges | None = None,
     ) -> Step:
         """`site` is under the decision's revision. Skipped rounds are unknown.
 
-        A late verdict has a `note`, and the last round's site as `latest`.
+        A late verdict has a `note`, and the last round's site as `latest`. So has a fed round, which bears
+        the number of the mesh's last. The mesh's tracker has the works, so it is told who is out of service.
         """
-        step, late = Step([], {}, []), note is not None
+        step, late = Step([], {}, []), note is not None and not decision.in_turn
+        site, latest = site.side(decision.fed), (latest or site).side(decision.fed)
         if self.chronology.newest is None:
             self._begin(self.rounds - 1 if late else decision.round - 1)
         if late:
-            excused = self.schedule.out_of_service_at(decision.time_ms)
+            excused = out_of_service or self.schedule.out_of_service_at(decision.time_ms)
         else:
-            assert decision.round >= self.rounds
+            assert decision.round >= self.rounds or decision.fed
             self.rounds = decision.round + 1
             # Rounds may skip a revision, but what it changed is still put down to it.
             for revised in site.revisions_after(self.revision):
                 self._revise(revised, step)
-            excused = self.excused_sensors = self.schedule.take(decision, site)
+            excused = self.excused_sensors = out_of_service or self.schedule.take(decision, site)
             self.runs.take(decision, site, only_absences=True)
-        instant, latest = self.chronology.place(decision, site, late), latest or site
+        instant, latest = self.chronology.place(decision, site, late), latest if late else site
         verdict = self.outliers.read(
             decision, site, latest, instant, self.round, self.chronology if late else None
         )
@@ -132,12 +135,10 @@ class Tracker(Struct, omit_defaults=True):
             self.outliers.take(verdict, site, at, self.round, heed, self.revision),
             self.limits.take(decision, site, latest, at, self.round, heed, self.revision),
         ):
-            self._follow_latches(news, decision, site, instant, LogPlace(self.round, note), step)
+            self._follow_latches(news, decision, site, at, LogPlace(self.round, note), step)
         self._follow_shared(decision, site, at, heed, excused, step)
-        if late:
-            step.raised[:] = [
-                r._replace(late=True, time_ms=r.time_ms or decision.time_ms) for r in step.raised
-            ]
+        if note is not None:
+            step.raised[:] = [r._replace(late=late, time_ms=r.time_ms or at.time_ms) for r in step.raised]
         return step
 
     def has_met(self, late: Decision, site: Site) -> bool:
@@ -167,6 +168,19 @@ class Tracker(Struct, omit_defaults=True):
             furthest = (shown, sample) if shown is not None and sample and shown != named.shown else None
             return structs.replace(alarm, latest=incident.latest, furthest=furthest)
         return alarm
+
+    def follows(self, name: str) -> bool:
+        """Whether that is the id of one of its active alarms."""
+        return name in self.latches or name in map(str, self._shared())
+
+    def read_since_listed(self) -> set[str]:
+        """The outliers' alarms with a value from an instant at which they were no longer listed."""
+        latched = ((case, self.latches[str(case.alarm)]) for case in self.outliers.cases.values())
+        return {
+            str(case.alarm)
+            for case, latch in latched
+            if latch.absent_rounds and case.read >= (latch.counted or 0)
+        }
 
     def resettable(self) -> list[str]:
         return [name for name, latch in self.latches.items() if latch.resettable]
@@ -307,7 +321,7 @@ class Tracker(Struct, omit_defaults=True):
 
     def excused(self, site: Site) -> int:
         """How many of the last round's unreached sensors were out of service."""
-        out = marked(common(self.schedule.out_of_service(self.rounds - 1, site), site.measuring), True)
+        out = marked(common(self.schedule.out_of_service(self.rounds - 1, site), site.side().measuring), True)
         cut = overlay(self.listed("unreached"), out)
         return sum(stop - start for start, stop, since, excuse in cut if excuse and since is not None)
 
@@ -353,7 +367,7 @@ class Tracker(Struct, omit_defaults=True):
             self.timers[kind] = [each for each in self.timers.get(kind, []) if each[2].alarm]
 
     def _follow_latches(
-        self, news: LatchNews, decision: Decision, site: Site, instant: int, place: LogPlace, step: Step
+        self, news: LatchNews, decision: Decision, site: Site, at: Placement, place: LogPlace, step: Step
     ) -> None:
         step.raised.extend(news.rises)
         step.remarked.extend(("confirmed", alarm) for alarm in news.confirmed)
@@ -373,7 +387,7 @@ class Tracker(Struct, omit_defaults=True):
         for alarm, finding in news.findings.items() if decision.status != "refused" else ():
             latch = self.latches[str(alarm)]
             was_resettable = latch.resettable
-            if latch.take(finding, place, instant, site):
+            if latch.take(finding, place, at, site):
                 step.remarked.append(("hidden", alarm))
             # Its sensors' spells need not be over, if one is missing or cannot be listed.
             if latch.resettable and not was_resettable and (latch.release or alarm.kind == "limit"):
@@ -421,7 +435,7 @@ class Tracker(Struct, omit_defaults=True):
         assert site.previous
         before, number = self._shared(), site.revision
         self.revision = number
-        self.schedule.revise(site)
+        self.schedule.revise(site.with_both_sides)
         self.outliers.revise(site.previous, site)
         self.limits.revise(site)
         for kind in (*COUNTED, *REPORTED):

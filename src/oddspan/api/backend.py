@@ -98,6 +98,9 @@ class Backend(Protocol):
     def late(self, first: int, limit: int) -> Sequence[Note]:
         """Up to `limit` of the notes that are late verdicts, counted from 0."""
 
+    def fed(self, after: str, limit: int) -> Sequence[Note]:
+        """Up to `limit` of the notes that are fed rounds, from after that id, in the order of their times."""
+
     def borrowed(self, seal: bytes) -> History | None:
         """The revisions of a pending round's withheld verdict, if a gateway has lent them since the start."""
 

@@ -68,6 +68,8 @@ class Status:
     `undeclared` has the last 20 settings that a feed has worked out for sources without a declaration.
     `stale`: it is not `serving`, but answers with what it has saved, and marks that as stale.
     `stations` are the log's members. One of three may be `left_out`, and then has no vote.
+    Beside a mesh, `fed` counts the saved rounds of the fed channels, and `last_fed` is the time of the last.
+    `feed_standstill` says why no more are made.
     """
 
     name: str
@@ -96,6 +98,9 @@ class Status:
     stations: tuple[str, ...] = ()
     left_out: str | None = None
     disk: DiskSpace | None = None
+    fed: int = 0
+    last_fed: str | None = None
+    feed_standstill: str | None = None
 
 
 @dataclass(frozen=True)
@@ -147,6 +152,7 @@ class PendingRound:
 
     `clock` and `tick` are its name: the id of the gateways' clock, and that clock's count of rounds.
     `lost_relays` were not heard. Relays measure nothing, so they are in no other list and in no count.
+    One that is `fed` is of the fed channels beside a mesh, and says nothing of the others.
     """
 
     round: int
@@ -162,6 +168,7 @@ class PendingRound:
     clock: int = field(default=0, kw_only=True)
     tick: int = field(default=-1, kw_only=True)
     lost_relays: list[str] = field(default_factory=list, kw_only=True)
+    fed: bool = field(default=False, kw_only=True)
 
     def __post_init__(self) -> None:
         if self.tick < 0:  # In a file from before rounds had names.
@@ -248,6 +255,7 @@ class ChannelInfo:
 
     Its values, and so its limits, are `raw`, `zeroed` by the sensors' `zero`, or `compensated` by their
     `zero + per_kelvin * temperature`. The files of an earlier release do not say which.
+    A channel that is `fed` beside a mesh is in the fed rounds, and in no others.
     """
 
     name: str
@@ -258,6 +266,7 @@ class ChannelInfo:
     top: int | None
     limits: dict[LimitName, float] = field(default_factory=dict)
     values_are: Literal["raw", "zeroed", "compensated"] | None = None
+    fed: bool = False
 
 
 @dataclass(frozen=True)
@@ -266,6 +275,7 @@ class SiteInfo:
 
     `interval_seconds` is the site's time from one round to the next. Records that were logged by the hour are
     played one a round, so it may exceed `round_seconds`. `slow` is as in its `Revision`.
+    Fed channels beside a mesh have rounds of `fed_seconds`, and `fed_sensors` of all the `sensors`.
     """
 
     name: str
@@ -277,6 +287,8 @@ class SiteInfo:
     revision: int = 0
     interval_seconds: float | None = None
     slow: list[tuple[int, int, int]] = field(default_factory=list)
+    fed_seconds: float | None = None
+    fed_sensors: int = 0
 
 
 @dataclass(frozen=True)
@@ -562,6 +574,7 @@ class Alarm:
 
     A `limit` alarm has a `channel`, all `sensors` that have raised it, and what they were `beyond`.
     A `drift` alarm has the `drifts` of its furthest 200 sensors, and their `channel` if they share one.
+    One that is `fed` goes by the rounds of a feed beside the mesh. It bears the mesh's last round.
 
     `severity` counts from 1, and `escalated` tells when it last rose. `acknowledged` is the first
     acknowledgement since then, and `shelved` is the shelving that holds the alarm now. `actions` has the last
@@ -612,6 +625,7 @@ class Alarm:
     back: Back | None = None
     back_reason: str | None = None
     drifts: list[SensorDrift] = field(default_factory=list)
+    fed: bool = False
 
 
 @dataclass(frozen=True)
@@ -689,6 +703,7 @@ class Change:
     works: Period | None = field(default=None, kw_only=True)
     same_as: str | None = field(default=None, kw_only=True)
     drifts: list[SensorDrift] = field(default_factory=list, kw_only=True)
+    fed: bool = field(default=False, kw_only=True)
 
 
 @dataclass(frozen=True)
@@ -762,7 +777,10 @@ class Batteries:
 
 @dataclass(frozen=True)
 class SensorHistory:
-    """A sensor's runs and alarms as of `round`, the newest first. For older runs, pass `next` as `before`."""
+    """A sensor's runs and alarms as of `round`, the newest first. For older runs, pass `next` as `before`.
+
+    Runs are of the log's rounds, so a sensor has none while it is `fed` beside a mesh.
+    """
 
     place: Place
     channel: str
@@ -772,6 +790,7 @@ class SensorHistory:
     alarms: list[Alarm]
     battery: Battery | None
     retired: bool = False
+    fed: bool = False
 
 
 @dataclass(frozen=True)
@@ -1022,10 +1041,14 @@ class Overview:
     interval_seconds: float | None = None
     works: list[Works] = field(default_factory=list)
     intervals: Intervals | None = None
+    fed_seconds: float | None = None
+    fed_sensors: int = 0
 
     @classmethod
     def of(
         cls, site: SiteInfo, batteries: Batteries, works: list[Works], intervals: Intervals | None
     ) -> "Overview":
         head = site.name, site.round_seconds, site.sensors, site.channels
-        return cls(*head, batteries, site.interval_seconds, works, intervals)
+        return cls(
+            *head, batteries, site.interval_seconds, works, intervals, site.fed_seconds, site.fed_sensors
+        )

@@ -1,7 +1,7 @@
 """Every saved reading once, whichever verdict brought it.
 
 A reading is a sensor, a time and a value. A late verdict is served with the round that is nearest in time,
-and adds the readings that no earlier verdict there has.
+and adds the readings that no earlier verdict there has. Here a fed round beside a mesh counts as one of them.
 """
 
 from array import array
@@ -16,7 +16,7 @@ from oddspan.api.backend import Unavailable
 from oddspan.api.periods import BLOCK_ROUNDS, NEVER_MS
 from oddspan.api.times import Times
 from oddspan.log.decision import Decision, Ranges, ranges, time_of
-from oddspan.log.late import LATE, encoded_verdict, verdict_of
+from oddspan.log.late import FED, LATE, encoded_verdict, is_late, verdict_of
 from oddspan.log.record import Note, RoundRecord
 from oddspan.log.values import Value, values_of
 from oddspan.site.model import ranges_of
@@ -57,6 +57,8 @@ class SavedReadings:
         self._numbers: Sequence[int] = ()
         """Of the notes that are late verdicts. The two arrays go by the same order."""
         self._times_ms, self.rounds = array("q"), array("q")
+        self._truly_late = array("q")
+        """The places in those of the ones that are no fed rounds."""
         self._ahead: dict[int, int] = {}
         """Those that are dated after the last round, each with the rounds that were saved before it."""
         self._last: Note | None = None
@@ -70,7 +72,7 @@ class SavedReadings:
         if self._last and [*self._log.notes(self._last.number, 1)] != [self._last]:
             self._forget()  # The log has gone on without its end.
         if len(self._numbers) < late:
-            self._numbers = array("q", sorted(self._log.notes_named(LATE)))
+            self._numbers = array("q", sorted([*self._log.notes_named(LATE), *self._log.notes_named(FED)]))
         if self._saved < saved:
             self._saved = saved
             for number, before in [*self._ahead.items()]:
@@ -78,15 +80,26 @@ class SavedReadings:
         wanted = self._numbers[len(self.rounds) : late if self._saved else 0][:_AT_ONCE]
         for note in self._notes(wanted):
             time_ms = self._time_ms(note)
+            self._truly_late.extend([len(self.rounds)] * is_late(note))
             self.rounds.append(self._place(len(self.rounds), time_ms, note.rounds_before))
             self._times_ms.append(time_ms)
             self._last = note
         return len(wanted) == _AT_ONCE
 
+    def rounds_of_late(self, part: slice = slice(None)) -> list[int]:
+        """Those with which the verdicts are served that the log counts as late."""
+        return [self.rounds[each] for each in self._truly_late[part]]
+
     def late_in(self, rounds: range) -> list[int]:
         """The numbers of the late verdicts that are served with these rounds, by round."""
         order, own = self._sorted()
         found: list[int] = order[slice(*own.searchsorted([rounds.start, rounds.stop]))].tolist()
+        return found
+
+    def served_with(self, rounds: range) -> list[int]:
+        """Those of these rounds that have any."""
+        own = self._sorted()[1]
+        found: list[int] = np.unique(own[slice(*own.searchsorted([rounds.start, rounds.stop]))]).tolist()
         return found
 
     def late_ms(self, late: int) -> int:

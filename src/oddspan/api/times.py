@@ -5,6 +5,9 @@ from datetime import UTC, datetime, timedelta
 from functools import cached_property, lru_cache
 from typing import Final, Protocol
 
+import msgspec
+
+from oddspan.errors import UserError
 from oddspan.log.calendar import Calendar, Dated
 from oddspan.log.decision import time_of
 from oddspan.log.record import RoundRecord
@@ -28,6 +31,18 @@ class DatedLog(Protocol):
 def unix_ms(moment: datetime) -> int:
     """In UTC, unless it has a zone."""
     return round(moment.replace(tzinfo=moment.tzinfo or UTC).timestamp() * 1000)
+
+
+class _Dated(msgspec.Struct):
+    time: datetime
+
+
+def time_ms_of(served: bytes) -> int:
+    """Of a round's JSON. Raises UserError."""
+    try:
+        return unix_ms(msgspec.json.decode(served, type=_Dated).time)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise UserError(f"not a valid round: {error}") from None
 
 
 def iso(time_ms: int) -> str:

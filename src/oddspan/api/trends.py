@@ -87,9 +87,13 @@ class Trends:
         sensors = tuple(dict.fromkeys((sensor, *nearest(site, sensor), *others)))
         samples = sampled(rounds, POINTS)
         numbers = sorted({*samples, *rounds[-1:]})
+        if is_fed := bool(sites[-1].is_fed([sensor])[0]):  # Its own rounds may be fewer than the mesh's.
+            beside = self._readings.served_with(rounds)
+            numbers = sorted({*beside[:: len(beside) // POINTS + 1], *beside[-1:]})
         since_ms = self._views.time_ms(rounds[-1]) - 1000 * seconds if rounds and seconds else -NEVER_MS
         late = self._sampled_late(numbers, since_ms)
         points = [point for number in numbers for point in self._points(number, sensors, late[number])]
+        points = [point for point in points if point.readings or not is_fed]
         channel, series = views.channel_name(sensor), []
 
         @cache
@@ -115,7 +119,7 @@ class Trends:
             series.append(models.Series(place, values, [each.distance if each else None for each in own]))
         thresholds = [then.threshold if (then := on_axis(point.revision)) else None for point in points]
         numbers, times = [point.round for point in points], [point.time for point in points]
-        resumed = self._after_standstills([point for point in points if point.is_own])
+        resumed = self._after_standstills([point for point in points if point.is_own and not is_fed])
         return models.Trend(channel, samples.step, numbers, times, series, thresholds, resumed)
 
     def _sampled_late(self, numbers: list[int], since_ms: int) -> dict[int, tuple[int, ...]]:

@@ -37,7 +37,7 @@ from oddspan.site.due import slow_stretches
 from oddspan.site.history import History
 from oddspan.site.learning import read_line
 from oddspan.site.load import Site
-from oddspan.site.model import ranges_of
+from oddspan.site.model import Channel, ranges_of
 
 LAYOUT_SENSORS: Final = 100_000
 VIEW_RANGES: Final = 20_000
@@ -98,6 +98,17 @@ class Views:
         chain = {"previous": note.previous.hex(), "digest": note.digest.hex()}
         return self.under(decision.revision)._record(decision, ranges, own | chain)
 
+    def fed(self, note: Note, ranges: bool = False) -> Body:
+        """The same for a fed round, whose number is its tick."""
+        return self.late(verdict_of(note).tick, note, ranges)
+
+    def fed_values(self, note: Note) -> bytes:
+        return self.late_values(verdict_of(note).tick, note)
+
+    def fed_view(self, note: Note) -> bytes:
+        decision = verdict_of(note)
+        return msgspec.json.encode(self.under(decision.revision)._round_view(decision, note.digest))
+
     def pending(self, decision: Decision, ranges: bool = False) -> Body:
         return self.under(decision.revision)._record(decision, ranges, {"time": self.pending_time(decision)})
 
@@ -125,7 +136,7 @@ class Views:
             passes=len(decision.explanation.passes),
             channels={
                 channel.name: self._channel_view(decision, index)
-                for index, channel in enumerate(self._site.channels)
+                for index, channel in self._channels_of(decision)
             },
             digest=digest.hex(),
             lost_relays=self._set(self._lost_relays(decision), VIEW_RANGES),
@@ -147,7 +158,8 @@ class Views:
     def _values(self, alike: Sequence[Brought]) -> bytes:
         number, time_ms, first, *_ = alike[0]
         then = self.under(first.revision)
-        channels = {channel.name: models.ChannelValues([], [], []) for channel in then._site.channels}
+        sides = {each.verdict.fed for each in alike}
+        channels = {x.name: models.ChannelValues([], [], []) for x in then._site.channels if x.fed in sides}
         found = (saved for each in alike for saved in _in_roster(each.values, then._site).values())
         for saved in sorted(found, key=lambda saved: saved.sensor):
             channel, value, distance = then.in_units(saved)
@@ -178,6 +190,8 @@ class Views:
             site.revision,
             site.interval_s,
             self.slow,
+            site.side(True).round_seconds if site.has_sides else None,
+            _count(site.fed),
         )
 
     @cached_property
@@ -186,7 +200,7 @@ class Views:
         for index, each in enumerate(self._site.channels):
             threshold = None if each.threshold_steps is None else self._units(index, each.threshold_steps)
             limits = {name: self._units(index, steps) for name, steps in each.limits}
-            query = each.k, threshold, each.top, limits, self._site.values_are[index]
+            query = each.k, threshold, each.top, limits, self._site.values_are[index], each.fed
             channels.append(models.ChannelInfo(each.name, each.unit, each.resolution, *query))
         return channels
 
@@ -224,7 +238,7 @@ class Views:
 
     @property
     def slow(self) -> list[tuple[int, int, int]]:
-        return slow_stretches(self._site)
+        return sorted(each for side in self._site.sides for each in slow_stretches(side))
 
     @cached_property
     def dead_limits(self) -> dict[str, list[LimitName]]:
@@ -330,7 +344,7 @@ class Views:
         name, channels, rosters = self._flagged_name, {}, Rosters(self._site, ranges)
         missing = {"unreached": rosters.of(self._unreached(decision))}
         missing["no_reading"] = rosters.of(decision.no_reading)
-        for index, channel in enumerate(self._site.channels):
+        for index, channel in self._channels_of(decision):
             verdict, (times, over) = _verdict(decision, index), self._steps[index]
             channels[channel.name] = {
                 "too_few": verdict.too_few,
@@ -354,14 +368,19 @@ class Views:
             }
         named = {"channels": channels, "clock": decision.clock, "tick": decision.tick}
         named["lost_relays"] = rosters.of(self._lost_relays(decision))
+        named["fed"] = decision.fed
         return rosters.encode({**self._head(decision), **missing, **named, **more})
 
+    def _channels_of(self, decision: Decision) -> list[tuple[int, Channel]]:
+        """Those of its side, with their places among all."""
+        return [(index, each) for index, each in enumerate(self._site.channels) if each.fed == decision.fed]
+
     def _unreached(self, decision: Decision) -> Ranges:
-        site = self._site
+        site = self._site.side(decision.fed)
         return site.measuring if decision.status == "refused" else _without(decision.unreached, site.relays)
 
     def _lost_relays(self, decision: Decision) -> Ranges:
-        site = self._site
+        site = self._site.side(decision.fed)
         if decision.status == "refused" or not site.relays:
             return site.relays
         return _without(decision.unreached, site.measuring)

@@ -5,6 +5,7 @@ import logging
 import sqlite3
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from datetime import datetime
 from functools import partial
 from itertools import islice
 from pathlib import Path
@@ -16,12 +17,13 @@ from oddspan.alarms.drifts import DriftCheck
 from oddspan.alarms.events import StoredAlarm
 from oddspan.alarms.reading import first_rounds
 from oddspan.api.backend import Backend, Unavailable
-from oddspan.api.times import Times
+from oddspan.api.times import Times, unix_ms
 from oddspan.api.watch import StatusWatch
 from oddspan.archive.notes import FILE, MEDIANS, check_id
 from oddspan.history.index import AlarmIndex
 from oddspan.log.database import StoreError
 from oddspan.log.decision import revision_of
+from oddspan.log.late import fed_id, verdict_of
 from oddspan.runtime.threads import Threads
 from oddspan.runtime.trouble import Trouble, failed_write, lacks_room
 from oddspan.site.model import Site
@@ -104,14 +106,18 @@ class StationArchive:
         """Every station does, so that none depends on another. The alarms must have met the last check."""
         from oddspan.archive.drift import DriftEnd, DriftRule, due_days
 
-        backend, rounds = self._backend, self._watch.rounds
+        backend, rounds, last_fed = self._backend, self._watch.rounds, self._watch.status.last_fed
 
         def due(store: "ArchiveStore") -> tuple[str, Site, range] | None:
-            if not (rounds and backend.site.judges_drift):
+            if not ((rounds or last_fed) and backend.site.judges_drift):
                 return None
-            (last,) = first_rounds(backend, range(rounds - 1, rounds))
-            site = backend.history().sites[revision_of(last.body)]
-            days = due_days(store, site, times.ms_of([last])[0])
+            # Either side may be down, so the one that is further counts.
+            entries = first_rounds(backend, range(rounds)[-1:])
+            lasts = [(times.ms_of([each])[0], revision_of(each.body)) for each in entries]
+            notes = backend.fed(fed_id(unix_ms(datetime.fromisoformat(last_fed))), 1) if last_fed else ()
+            lasts += [(each.time_ms or 0, each.revision) for each in map(verdict_of, notes)]
+            now_ms, revision = map(max, zip(*lasts, strict=True))
+            days = due_days(store, site := backend.history().sites[revision], now_ms)
             return None if days is None else (check_id(store.read.check), site, days)
 
         if not ((found := await self.ask(due)) and self._watch.status.saving):

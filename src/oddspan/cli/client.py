@@ -118,6 +118,9 @@ def export(
     first: Annotated[int, typer.Option(min=0, max=_LAST_ROUND, help="The first round.")] = 0,
     last: Annotated[int | None, typer.Option(min=0, max=_LAST_ROUND, help="The last round.")] = None,
     late: Annotated[bool, typer.Option("--late", help="Write the late verdicts in place of rounds.")] = False,
+    fed: Annotated[
+        bool, typer.Option("--fed", help="Write the rounds of the fed channels beside a mesh.")
+    ] = False,
     start: Start = None,
     end: End = None,
     sensor: Annotated[list[str] | None, _of_archive("Only this sensor. Repeat it for several.")] = None,
@@ -143,10 +146,21 @@ def export(
         raise UserError(f"{out} must end in .csv, .jsonl or .parquet, or have a --format")
     if last is not None and last < first:
         raise UserError(f"--last {last} comes before --first {first}")
-    if late and table not in (None, TableName.flags, TableName.rounds, TableName.missing, TableName.values):
-        raise UserError("--late goes with the tables flags, rounds, missing and values")
-    if late and (first or last is not None):
-        raise UserError("late verdicts have no round's number: choose among them with --from and --to")
+    if late and fed:
+        raise UserError("--late has the late verdicts of both sides, so leave --fed out")
+    if (late or fed) and table not in (
+        None,
+        TableName.flags,
+        TableName.rounds,
+        TableName.missing,
+        TableName.values,
+    ):
+        raise UserError(
+            f"--{'late' if late else 'fed'} goes with the tables flags, rounds, missing and values"
+        )
+    if (late or fed) and (first or last is not None):
+        which = "late verdicts" if late else "fed rounds"
+        raise UserError(f"{which} have no round's number: choose among them with --from and --to")
     period = span_ms(start, end)
     query = ArchiveQuery(tuple(sensor or ()), channel, *period, interval, form.value, compensated)
     if table is not TableName.archive and query != ArchiveQuery((), None, *period):
@@ -164,12 +178,12 @@ def export(
     columns, console = tables.COLUMNS[name], Console(stderr=True)
 
     def shown(items: Iterable[T]) -> Iterable[T]:
-        total = len(wanted) if name == "rounds" and not late else None
+        total = len(wanted) if name == "rounds" and not (late or fed) else None
         return track(items, "Exporting", total, console=console, disable=not console.is_terminal)
 
     def rows() -> Iterable[tables.Row]:
-        if late:
-            return results.late_rows(name, start, end)
+        if late or fed:
+            return (results.late_rows if late else results.fed_rows)(name, start, end)
         if name == "values":
             values = results.values_between(
                 start, end, range(first, sys.maxsize if last is None else last + 1)
@@ -195,13 +209,17 @@ def export(
             records = (dict(zip(columns, row, strict=True)) for row in shown(rows()))
             tables.write_lines(path, map(msgspec.json.encode, records))
         else:
-            whole = results.late(start, end) if late else results.rounds(wanted)
+            whole = (
+                (results.late if late else results.fed)(start, end) if late or fed else results.rounds(wanted)
+            )
             tables.write_lines(path, map(msgspec.json.encode, shown(whole)))
 
     tables.write_whole(file, write)
     print(printable(f"Wrote {out}"), file=sys.stderr)
     if not late and name not in ("values", *tables.OF_EXCEEDANCES) and next(results.late(start, end), None):
         print("The log also holds late verdicts, which --late writes.", file=sys.stderr)
+    if not (late or fed) and name in ("flags", "rounds", "missing") and next(results.fed(start, end), None):
+        print("These are the mesh's rounds. --fed writes those of the fed channels.", file=sys.stderr)
 
 
 def report(

@@ -179,7 +179,7 @@ def up(
             "--from",
             metavar="RECORD",
             help="If `up` has asked: the record of the readings file to go on with, by its number or time."
-            " With --feed: the time before which records are passed over.",
+            " With a feed and no mesh: the time before which records are passed over.",
         ),
     ] = None,
     rewind: Annotated[
@@ -204,17 +204,22 @@ def up(
     from oddspan.launch.up import UpOptions
     from oddspan.site.load import load_settings
 
-    declared = load_settings(site).sources
-    if rewind and (feed or declared or from_record is None):
+    settings = load_settings(site)
+    declared, is_beside = settings.sources, settings.has_fed_channels
+    if rewind and (((feed or declared) and not is_beside) or from_record is None):
         raise UserError("--rewind goes with --from, for a readings file")
     fed = None
+    if is_beside and not (feed or declared):
+        raise UserError(f"{site} has fed channels, but no source; see `oddspan add-source`, or give --feed")
     if feed or declared:
-        if hosts or seed or speed != 1:
+        if is_beside and speed != 1:
+            raise UserError("a feed keeps real time, so a site with fed channels takes no --speed")
+        if (hosts or seed or speed != 1) and not is_beside:
             raise UserError("--feed plays no mesh, so it takes no --hosts, --seed or --speed")
         fed = FeedOptions(
             tuple(feed or ()),
             tuple(temperatures or ()),
-            from_record,
+            None if is_beside else from_record,
             password_file,
             ca_file,
             client_certificate,
@@ -283,6 +288,10 @@ def init(
     folder = data or cluster.folder(station.name)
     loaded = _checked_site(Path(cluster.site), need_readings=False, live=bool(cluster.gateways))
     History.played(loaded).require_sound_k()
+    if loaded.settings.has_fed_channels and not cluster.feed:
+        raise UserError(
+            f"{loaded.folder} has fed channels beside a mesh, so {cluster_file} needs feed = true"
+        )
     for warning in warning_lines([loaded]):
         _tell(warning)
     with exclusive(folder):
@@ -352,16 +361,19 @@ def _until_stopped() -> Iterator[None]:
 @contextmanager
 def _serving(site_folder: Path, folder: Path, options: "UpOptions") -> Iterator["Cluster"]:
     from oddspan.feed.sources import require_feedable
+    from oddspan.launch.cluster import earlier_cluster
     from oddspan.launch.up import serving
+    from oddspan.site.load import load_settings
 
     is_old = (folder / "site.txt").exists()
-    site = _checked_site(site_folder, lenient=is_old, live=bool(options.feed))
-    (require_feedable if options.feed else _require_mesh)(site)
-    if options.feed and not (site.wired or is_old):
+    is_only_fed = bool(options.feed) and not load_settings(site_folder).has_fed_channels
+    site = _checked_site(site_folder, lenient=is_old, live=is_only_fed)
+    (require_feedable if is_only_fed else _require_mesh)(site)
+    earlier = earlier_cluster(folder) if is_only_fed else None
+    if is_only_fed and not (site.wired or (earlier and earlier.gateways)):
         raise UserError(
-            f"{site_folder} has a mesh, and a cluster with a feed plays none, so its sensors would all be"
-            " unreached. If loggers read them all, take links.csv and [radio] out. Otherwise give the"
-            " loggers' sensors a site of their own"
+            f"{site_folder} has a mesh, and no channel says that it is fed. Put the loggers' sensors in"
+            " channels with fed = true; or if loggers read them all, take links.csv and [radio] out"
         )
     pace_s = site.round_seconds / options.speed
     _tell(f"Starting {site.name}: {site.sensors:,} sensors, a round every {pace_s:g} s")

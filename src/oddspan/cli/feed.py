@@ -47,10 +47,13 @@ def feed(
     from oddspan.site.load import load_settings
 
     cluster = load_cluster(cluster_file, site=site, keys=keys)
-    if cluster.gateways != 1:
-        raise UserError(f"{cluster_file} needs gateways = 1, as one feed reads all of a site's sources")
+    if cluster.gateways != 1 and not cluster.feed:
+        raise UserError(
+            f"{cluster_file} needs gateways = 1, as one feed reads all of a site's sources; or beside a mesh,"
+            " feed = true"
+        )
     options = FeedOptions(
         tuple(sources or ()), tuple(temperatures or ()), since, password_file, ca_file, client_certificate
     )
     options.check(load_settings(Path(cluster.site)).sources)
-    run_feed(cluster, data or cluster.folder(cluster.peer_name(0)), options)
+    run_feed(cluster, data or cluster.folder(cluster.feed_name), options)

@@ -100,6 +100,7 @@ def check(
         if channel.top is not None:
             query.append(f"top = {channel.top}")
         query += [f"{name} = {channel.in_units(steps)}" for name, steps in channel.limits]
+        query += [f"fed, in rounds of {site.side(True).round_seconds} s"] if channel.fed else []
         print(f"  {channel.name}: {', '.join(query)}")
     for notice in notices:
         print(f"Note: {notice}", flush=True)

@@ -47,7 +47,10 @@ def add_source(
     from oddspan.site.load import load_site
 
     logging.getLogger("oddspan.feed").setLevel(logging.ERROR)  # The preview has its warnings.
-    require_feedable(opened := load_site(site, live=True))
+    is_beside = (opened := load_site(site, live=True)).settings.has_fed_channels
+    require_feedable(opened := opened.side(is_beside), is_beside)
+    if not (opened.wired or is_beside):
+        _note("the site has a mesh, so the channels of this source's sensors need fed = true")
     name, path = name or re.sub(r"[^A-Za-z0-9_-]+", "_", sample.stem), opened.paths["site.toml"]
     if any(each.name == name for each in opened.settings.sources):
         raise UserError(f"the site has a source {name!r} already; edit that, or give another --name")

@@ -153,7 +153,7 @@ class Inspector:
             parts = [site.members(mesh) for mesh in meshes if mesh != _HOMELESS or not site.settings.bridge]
             sensors = np.sort(np.concatenate(parts))
             return Atlas(site, self._views, self._rounds - 1, holdings, self._charts), sensors[
-                site.in_use(sensors)
+                site.side().in_use(sensors)
             ]
 
         return await self._work(gather)

@@ -27,7 +27,7 @@ from oddspan.exceedances.rule import (
 )
 from oddspan.exceedances.shown import shown
 from oddspan.log.decision import Decision, has_breaches, ranges, time_of
-from oddspan.log.late import is_late, verdict_of
+from oddspan.log.late import encoded_verdict, is_verdict, verdict_of
 from oddspan.log.values import value_columns
 from oddspan.site.due import slow_stretches
 from oddspan.site.history import History
@@ -58,7 +58,7 @@ class LogExceedances:
         for entry in first_rounds(self._log, wanted[0]):
             if finder.held or has_breaches(entry.body):
                 decision = Decision.decode(entry.body, explained=False)
-                site = sites[decision.revision]
+                site = sites[decision.revision].side()
                 overruns += finder.take_round(
                     self._limit_verdict(decision, site, entry.round), self._pacing(site)
                 )
@@ -66,8 +66,8 @@ class LogExceedances:
                 finder.pass_over(self._times.ms(entry.round, time_of(entry.body)))
             read = structs.replace(read, rounds=entry.round + 1, round_digest=entry.digest)
         for note in first_notes(self._log, wanted[1]):
-            if is_late(note):
-                site = sites[(verdict := verdict_of(note)).revision]
+            if is_verdict(note) and has_breaches(encoded_verdict(note)):
+                site = sites[(verdict := verdict_of(note)).revision].side(verdict.fed)
                 overruns += finder.take_late(self._limit_verdict(verdict, site, NO_ROUND), self._pacing(site))
             read = structs.replace(read, notes=note.number + 1, note_digest=note.digest)
         held = list(map(packed, finder.held))

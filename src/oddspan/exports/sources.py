@@ -2,7 +2,6 @@
 
 from collections import deque
 from collections.abc import Iterator
-from datetime import datetime
 from itertools import groupby, islice
 from pathlib import Path
 from typing import TYPE_CHECKING, Final, Protocol
@@ -10,9 +9,9 @@ from typing import TYPE_CHECKING, Final, Protocol
 import msgspec
 
 from oddspan.api.archive import ArchiveQuery
-from oddspan.api.models import ChannelValues, Histograms, Round, RoundValues, Verdict
+from oddspan.api.models import ChannelValues, Histograms, Overview, Round, RoundValues, Verdict
 from oddspan.api.periods import NEVER_MS, stretches_in
-from oddspan.api.times import unix_ms
+from oddspan.api.times import time_ms_of
 from oddspan.errors import UserError
 from oddspan.exports.tables import write_lines
 from oddspan.runtime.files import written_whole
@@ -23,13 +22,9 @@ if TYPE_CHECKING:
 RUN_FILES: Final = {what: f"{what}.jsonl" for what in ("rounds", "values", "events", "alarms", "revisions")}
 RUN_FILES.update(site="site.json", layouts="layouts.jsonl", histograms="histograms.jsonl")
 RUN_FILES.update(histories="histories.jsonl", snapshots="snapshots.jsonl", exceedances="exceedances.jsonl")
-RUN_FILES.update(archive="archive.parquet")
+RUN_FILES.update(archive="archive.parquet", fed="fed.jsonl", fed_values="fed-values.jsonl")
 _AS_BEFORE: Final = b"null"
 """In place of a layout that its revision has not changed."""
-
-
-class _Dated(msgspec.Struct):
-    time: datetime
 
 
 class ResultSource(Protocol):
@@ -57,6 +52,9 @@ class ResultSource(Protocol):
 
     def late_rounds(self) -> Iterator[int]:
         """For each late verdict, the round with which its readings are served."""
+
+    def fed(self, since_ms: int, until_ms: int, values: bool = False) -> Iterator[bytes]:
+        """The fed rounds of such times, or their `values`, in the order of those. The end is not included."""
 
     def events(self, first_round: int = 0, open_in: int = 0) -> Iterator[bytes]:
         """It may leave out those before the first round, and as `/api/events` does with `open_in`."""
@@ -94,11 +92,7 @@ class RunSource:
         return sum(1 for _ in self._lines("rounds"))
 
     def period(self, since_ms: int, until_ms: int) -> list[range]:
-        try:
-            times = [msgspec.json.decode(line, type=_Dated).time for line in self._lines("rounds")]
-        except (msgspec.DecodeError, UnicodeDecodeError) as error:
-            raise UserError(f"not a valid round: {error}") from None
-        return stretches_in(map(unix_ms, times), since_ms, until_ms)
+        return stretches_in([*map(time_ms_of, self._lines("rounds"))], since_ms, until_ms)
 
     def rounds(self, wanted: range) -> Iterator[bytes]:
         return islice(self._lines("rounds"), wanted.start, wanted.stop)
@@ -128,6 +122,10 @@ class RunSource:
 
     def late_rounds(self) -> Iterator[int]:
         return iter(())
+
+    def fed(self, since_ms: int, until_ms: int, values: bool = False) -> Iterator[bytes]:
+        lines = self._any_lines("fed_values" if values else "fed")
+        return (each for each in lines if since_ms <= time_ms_of(each) < until_ms)
 
     def events(self, first_round: int = 0, open_in: int = 0) -> Iterator[bytes]:
         return self._lines("events")
@@ -230,6 +228,8 @@ def write_run(source: ResultSource, folder: Path) -> None:
         "histories": source.histories(),
         "snapshots": source.snapshots(),
     }
+    if msgspec.json.decode(source.overview(), type=Overview).fed_seconds:
+        items.update(fed=source.fed(-NEVER_MS, NEVER_MS), fed_values=source.fed(-NEVER_MS, NEVER_MS, True))
     for what, lines in items.items():
         with written_whole(folder / RUN_FILES[what]) as path:
             write_lines(path, lines)

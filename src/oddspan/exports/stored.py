@@ -35,7 +35,7 @@ from oddspan.legacy.convert import LogConversion
 from oddspan.log.database import StoreError
 from oddspan.log.decision import revision_of, time_of
 from oddspan.log.fetches import HISTORY, SNAPSHOT, histories_of
-from oddspan.log.late import LATE
+from oddspan.log.late import FED, LATE, fed_id
 from oddspan.log.reader import StoreReader
 from oddspan.log.record import ANOTHER_SITE, RoundRecord
 from oddspan.log.revisions import read_history, read_revisions
@@ -98,7 +98,8 @@ class StoreSource:
             return [self._times.ms(number, stored.get(number)) for number in rounds]
 
         readings = SavedReadings(self._reader, self._times, times_ms)
-        late = sum(number < self._tip.notes for number in self._reader.notes_named(LATE))
+        numbers = (number for prefix in (LATE, FED) for number in self._reader.notes_named(prefix))
+        late = sum(number < self._tip.notes for number in numbers)
         while readings.advance(self.saved(), late):
             pass
         return readings
@@ -142,7 +143,7 @@ class StoreSource:
 
     def late_rounds(self) -> Iterator[int]:
         with self._reading():
-            return iter(self._readings.rounds)
+            return iter(self._readings.rounds_of_late())
 
     def histograms(self, wanted: range) -> Iterator[bytes]:
         return map(self._views.round_view, self._entries(with_histograms(wanted)))
@@ -153,6 +154,13 @@ class StoreSource:
                 for number, note in enumerate(self._reader.late(first, _PAGE), first):
                     if note.number < self._tip.notes:
                         yield whole((self._views.late_values if values else self._views.late)(number, note))
+
+    def fed(self, since_ms: int, until_ms: int, values: bool = False) -> Iterator[bytes]:
+        with self._reading():
+            after, view = fed_id(since_ms), self._views.fed_values if values else self._views.fed
+            while notes := [each for each in self._reader.fed(after, _PAGE) if each.id < fed_id(until_ms)]:
+                yield from (whole(view(each)) for each in notes if each.number < self._tip.notes)
+                after = notes[-1].id
 
     def events(self, first_round: int = 0, open_in: int = 0) -> Iterator[bytes]:
         with self._index() as index:

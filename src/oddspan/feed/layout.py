@@ -33,6 +33,7 @@ from oddspan.readings.units import (
     units_among,
 )
 from oddspan.settings.schema import SLOTS_PER_SECOND, Declaration, ReadingsSettings, how_to_add, how_to_set
+from oddspan.site.model import on_the_mesh
 
 KEPT_PLANS: Final = 1 << 17
 NEAR: Final = 10
@@ -195,6 +196,12 @@ class ColumnLayout:
             found = [[(index.find(each), label)] for each in own]
         if not all(found):
             return self._leave(plan, column, names, is_a_sensor=not is_heading)
+        for sensor in (each[0][0] for each in found if self._roster.is_on_the_mesh(each[0][0])):
+            if not any(map(self.ignores, names)):
+                plan.faults.append(
+                    (column, Fault(f"it has {on_the_mesh(self._roster.site, sensor)}", (column,)))
+                )
+            return None
         bearers = [self._bearers([number for number, _ in each]) for each in found]
         labels = [*labels, *(each[0][1] for each in found)]
         if layer == Layer.TEMPERATURES:

@@ -36,6 +36,7 @@ class FeedLink:
     def __init__(self, cluster: Cluster, site: Site, spool: FeedSpool, wake: Callable[[], None]) -> None:
         self._spool, self._wake = spool, wake
         self._client = PortClient[StationToGateway](site, KeptRevisions(spool.path.parent))
+        self._is_beside = cluster.feed
         self._fed = Fed(draw_id(), self._first())
         self._saved_s = time.monotonic()
         """When a verdict was last saved, or none was unsaved."""
@@ -44,7 +45,7 @@ class FeedLink:
         self._archived: list[bytes] = []
         self._beat, self._delivered_s = self._report(), time.monotonic()
         handler = Handler(StationToGateway, self._receive, lambda _: self._send_beat(), self._forget)
-        self.uplink = Uplink(cluster, cluster.peer_name(0), site.round_slots, handler, self._send_beat)
+        self.uplink = Uplink(cluster, cluster.feed_name, site.round_slots, handler, self._send_beat)
 
     def _first(self) -> int:
         (first,) = self._spool.db.execute("SELECT min(serial) FROM outbox").fetchone()
@@ -59,7 +60,9 @@ class FeedLink:
 
     @property
     def history(self) -> History:
-        return self._client.follower.history
+        """Beside a mesh, it has only the fed channels' sensors."""
+        whole = self._client.follower.history
+        return whole.of_feed if self._is_beside else whole
 
     @property
     def known(self) -> Names:

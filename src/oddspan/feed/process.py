@@ -171,6 +171,8 @@ class Feed:
         state, digest = self._spool.state, history.digests[-1]
         if not (state.log or voice.leads):  # Only a leader knows what the log holds.
             return False
+        if history.site.is_fed_side and not history.site.has_sides:  # Its rounds have no length yet.
+            return False
         self._mind_clock(now_s, voice.wall_s)
         self._heard_s = max(now_s, voice.wall_s or 0)
         with self._spool.transaction():
@@ -300,7 +302,7 @@ def run_feed(cluster: Cluster, folder: Path, options: FeedOptions) -> None:
 
 async def _serve(cluster: Cluster, folder: Path, options: FeedOptions) -> None:
     site, news, loop = load_site(cluster.site, live=True), asyncio.Event(), asyncio.get_running_loop()
-    require_feedable(site)
+    require_feedable(site, cluster.feed)
 
     def wake() -> None:
         loop.call_soon_threadsafe(news.set)

@@ -31,6 +31,10 @@ class LiveRoster:
         for sensor, name in enumerate(self.names):
             self._namesakes[name.casefold()].append(sensor)
 
+    def is_on_the_mesh(self, sensor: int) -> bool:
+        """And it has never been fed."""
+        return self._lasts[sensor] < 0 and self.site.is_fed_side and self.site.side().measures([sensor])[0]
+
     def bearers(self, found: Sequence[int]) -> Bearers:
         """The first of the sensors that fit a name has it. Another has it only before or after that one."""
         own, fitting = found[0], (x for each in found for x in self._namesakes[self.names[each].casefold()])

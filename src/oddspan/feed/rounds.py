@@ -296,7 +296,8 @@ class Rounds:
             apart_s = f"{gap * self._site.round_seconds:g}"
             self._notices.warn(
                 f"the records are {apart_s} s apart, so the rounds between them are refused;"
-                f" set round_seconds = {apart_s}, and begin a new data folder"
+                f" set {'[feed] ' * self._site.is_fed_side}round_seconds = {apart_s},"
+                " and begin a new data folder"
             )
 
     def _mind_silence(self, now_s: float) -> None:
@@ -331,7 +332,7 @@ class Rounds:
         if decision.unreached and (awaited := self._awaited(place)[self.cells.columns]).any():
             awaited &= within(np.array(decision.unreached, np.int64).ravel(), np.arange(len(awaited)))
             decision = structs.replace(decision, awaited=ranges_of(awaited))
-        self._send(place, decision)
+        self._send(place, structs.replace(decision, in_turn=self._site.is_fed_side))
 
     def _send_late(self, place: int, decision: Decision) -> bytes:
         """Returns its digest."""
@@ -351,6 +352,7 @@ class Rounds:
             after = tuple(sorted(each for each in state.known if each.clock not in (name.clock, state.name)))
         time_ms = self.cells.time_us(place) // 1000
         named = structs.replace(decision, round=name.tick, clock=name.clock, after=after, time_ms=time_ms)
+        named = structs.replace(named, fed=self._site.is_fed_side)
         row = state.serial, place, self.intervals.digests[named.revision], named.encode()
         self._spool.db.execute("INSERT INTO outbox VALUES (?, ?, ?, ?)", row)
         state.serial += 1

@@ -26,10 +26,15 @@ from oddspan.site.model import Site
 PASSWORD: Final = "ODDSPAN_MQTT_PASSWORD"
 
 
-def require_feedable(site: Site) -> None:
+def require_feedable(site: Site, beside: bool = False) -> None:
+    """`beside` a mesh, whose readings file may state an interval."""
     if site.gauges is None:
         raise UserError(f"{site.folder} is a generated bridge, and a feed needs a site with a sensors.csv")
-    if (stated_s := site.settings.readings.interval_seconds) not in (None, site.round_seconds):
+    if site.settings.has_fed_channels and not beside:
+        raise UserError(
+            f"{site.folder} has fed channels beside a mesh, so the cluster file needs feed = true"
+        )
+    if not beside and (stated_s := site.settings.readings.interval_seconds) not in (None, site.round_seconds):
         cure = f"set round_seconds = {stated_s:g}, or take interval_seconds out"
         raise UserError(f"{site.paths['site.toml']}: live rounds last as long as they stand for; {cure}")
 

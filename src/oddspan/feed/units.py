@@ -42,10 +42,11 @@ class Units:
         return self.labels.index(label)
 
     def _channels_under(self, revision: int) -> dict[str, int]:
-        gauges = self._history.sites[revision].gauges
+        gauges = (site := self._history.sites[revision]).gauges
         assert gauges
         rows = zip(gauges.names, gauges.roster.channel_of.tolist(), gauges.roster.measures, strict=True)
-        return {name: channel for name, channel, measures in rows if measures}
+        is_own = [each.fed == site.is_fed_side for each in site.channels]
+        return {name: channel for name, channel, measures in rows if measures and is_own[channel]}
 
     def _shown_until(self, revision: int) -> tuple[dict[str, str], dict[str, str]]:
         """Each sensor's last label up to that revision, and the first of each that had none by then."""

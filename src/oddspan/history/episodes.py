@@ -117,8 +117,8 @@ class Episodes:
 
     @property
     def site(self) -> Site:
-        """Under the last round's revision."""
-        return self._history.sites[self.tracker.revision]
+        """Under the last round's revision, of the side that is further."""
+        return self._history.sites[self.memory.panel.revision]
 
     @property
     def settled(self) -> LogPosition:
@@ -212,7 +212,7 @@ class Episodes:
         wanted = "" if state is None else f"AND state = {STATES.index(state)}"
         if resettable is not None:
             wanted += f" AND (id IN (SELECT value FROM json_each(:ready))) = {resettable}"
-        ready = msgspec.json.encode(self.tracker.resettable()).decode()
+        ready = msgspec.json.encode(self.memory.panel.resettable()).decode()
         clauses = f"state < 4 {wanted} {order} LIMIT :limit OFFSET :offset"
         return list(self._episodes(self._db, clauses, limit=limit, offset=offset, after=after, ready=ready))
 
@@ -379,8 +379,8 @@ class Episodes:
 
     def _episodes(self, tables: sqlite3.Connection, clauses: str, **bindings: Any) -> Iterator[Episode]:
         panel = self.memory.panel
-        as_converted = panel.tracker.rounds == self.memory.converted_rounds
-        wanting = panel.tracker.wanting()
+        as_converted = panel.tracker.rounds == self.memory.converted_rounds and not panel.fed
+        wanting = panel.wanting()
         actions = """SELECT act FROM events WHERE alarm = ? AND act NOT NULL AND change != 'cleared'
             ORDER BY number DESC LIMIT ?"""
         for (body,) in tables.execute(f"SELECT body FROM alarms WHERE {clauses}", bindings):
@@ -393,7 +393,7 @@ class Episodes:
                 None if shelf is None else self._deed(shelf.act)._replace(shelf=shelf),
                 [self._deed(act) for (act,) in tables.execute(actions, (alarm.id, SHOWN_ACTIONS))][::-1],
                 self.site.revision if active else alarm.origin.revision,
-                panel.tracker.limits.incidents.get(alarm.id) if active else None,
+                panel.tracker_of(alarm.id).limits.incidents.get(alarm.id) if active else None,
             )
 
     def _happenings(

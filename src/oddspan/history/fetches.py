@@ -59,7 +59,7 @@ def snapshot_request(
     decision: Decision, site: Site, newest: int, near: int | None, recorded: bool
 ) -> Request:
     """`site` is that round's. One that is too large gives the meshes around the sensor `near`."""
-    sensors = site.measuring
+    sensors = site.side().measuring
     if sum(stop - start for start, stop in sensors) > SNAPSHOT_SENSORS:
         if near is None or near >= site.sensors or (home := int(site.home_of([near])[0])) < 0:
             raise UserError(

@@ -19,7 +19,7 @@ from oddspan.alarms.findings import Findings, LogPosition
 from oddspan.alarms.judge import AlarmJudge, JudgeState
 from oddspan.alarms.panel import ENDED_ALARMS, Panel
 from oddspan.alarms.reading import ReadableLog, first_notes, first_records, first_rounds
-from oddspan.alarms.rules import LATCHED
+from oddspan.alarms.rules import LATCHED, Tracker
 from oddspan.alarms.watched import wanted
 from oddspan.api.backend import Wanted
 from oddspan.history import histories, ledger, old_alarms, segments, snapshot
@@ -105,7 +105,12 @@ class AlarmIndex(Episodes):
         return all(note.digest == filed.note_digest for note in first_notes(log, range(filed.notes)[-1:]))
 
     def wanted(self) -> Wanted:
-        return wanted(self.site, self.tracker, self.memory.pins)
+        own, fed = wanted(self.site.side(), self.tracker, self.memory.pins), self.memory.panel.fed
+        if not self.site.fed:
+            return own
+        return Wanted(
+            own.sensors + wanted(self.site.side(True), fed or Tracker(), self.memory.pins).sensors, *own[1:]
+        )
 
     def advance(self, log: ReadableLog, rounds: int, notes: int) -> None:
         """Takes one batch, on the way to the moment at which the log had so many rounds and notes."""
@@ -131,7 +136,7 @@ class AlarmIndex(Episodes):
         """Takes one batch of the rounds that the judge has skipped."""
         for entry in first_rounds(log, range(self.histories.rounds, self.taken[0])[:_FILED_AT_ONCE]):
             decision = Decision.decode(entry.body, explained=False)
-            self.histories.take(decision, self._history.sites[decision.revision])
+            self.histories.take(decision, self._history.sites[decision.revision].side())
             self.progress.last_read = max(self.progress.last_read, (entry.round + 1, entry.digest))
 
     @property
@@ -255,7 +260,7 @@ class AlarmIndex(Episodes):
             judge.take_round(decision)
             self.progress.listings += sum(len(channel.threshold) for channel in decision.channels)
             if self.histories.rounds == decision.round:
-                self.histories.take(decision, self._history.sites[decision.revision])
+                self.histories.take(decision, self._history.sites[decision.revision].side())
             self.progress.last_read = record.round + 1, record.digest
 
     def _settle(self) -> None:
@@ -273,6 +278,7 @@ class AlarmIndex(Episodes):
     def _overrule(self) -> None:
         """The judge takes over the saved alarms, and keeps its own counts."""
         own, panel = self.memory.panel, Panel(self.tracker, restored=self.memory.panel.restored)
+        panel.fed = own.fed
         for alarm in self.open_alarms():
             panel.restate(alarm)
             if alarm.shelf:
@@ -295,9 +301,7 @@ class AlarmIndex(Episodes):
 
     def _unraised(self, own: Panel) -> list[Rise]:
         """Only a reset ends damage that sound verdicts show, even if the log has no event of it."""
-        latched = (
-            each for each in own.alarms.values() if each.id in own.tracker.latches and not each.disproved
-        )
+        latched = (each for each in own.alarms.values() if each.id in own.latches and not each.disproved)
         rises = (*own.unraised, *(each.last_rise for each in latched))
         return [rise for rise in rises if not self.has_alarm(str(rise.alarm))]
 
@@ -307,7 +311,7 @@ class AlarmIndex(Episodes):
         Whether an alarm had grown enough to page was for the other rules to say. So an upgrade pages no
         damage that has only stayed as it was.
         """
-        unpaged, latches = dict[str, Rise](), own.tracker.latches.items()
+        unpaged, latches = dict[str, Rise](), own.latches.items()
         for found, place in (
             (own.alarms[name], e.relapsed) for name, e in latches if e.worsened and e.relapsed
         ):

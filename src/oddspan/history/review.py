@@ -36,9 +36,10 @@ class Review:
         self, views: AlarmViews, index: Episodes, episodes: Iterable[Episode]
     ) -> Callable[[], list[Alarm]]:
         """Asks the `index` now. What it returns reads the log, and so belongs in a worker thread."""
-        rounds, latches = index.rounds, index.tracker.latches
+        rounds, latches = index.rounds, index.memory.panel.latches
         found = [(views.alarm(each), each) for each in episodes]
         listed = {alarm.id: latches[alarm.id].last_present for alarm, _ in found if alarm.id in latches}
+        read_since = fed.read_since_listed() if (fed := index.memory.panel.fed) else ()
 
         def answered(alarm: Alarm, episode: Episode) -> Alarm:
             values = alarm.values
@@ -50,7 +51,7 @@ class Review:
                 assert values and alarm.place
                 before = values.before or self._before(views, alarm.place.number, values.raised, rounds)
                 values = replace(values, before=before)
-                is_fresh = values.latest.round > listed[alarm.id]
+                is_fresh = values.latest.round > listed[alarm.id] or alarm.id in read_since
                 answer = back.DISPROVED if alarm.disproved else back.of_outlier(values, is_fresh)
             return replace(alarm, values=values, back=answer.back, back_reason=answer.reason)
 

@@ -16,6 +16,7 @@ from oddspan.alarms.events import Rise, StoredAction, StoredAlarm, StoredSample
 from oddspan.alarms.judge import ChargeReport, Planned
 from oddspan.alarms.limits import Incident
 from oddspan.alarms.notes import Pin
+from oddspan.alarms.panel import is_fed
 from oddspan.alarms.rules import Tracker
 from oddspan.alarms.runs import ListRun
 from oddspan.alarms.stretches import is_among, overlay, union
@@ -57,6 +58,7 @@ class _Outcome(TypedDict):
     disproved: bool
     beyond: models.Excursion | None
     drifts: list[models.SensorDrift]
+    fed: bool
 
 
 class AlarmViews(Views):
@@ -74,7 +76,7 @@ class AlarmViews(Views):
             raised_round=origin.alarm.raised,
             raised=self._when(origin.alarm.raised, origin.time_ms),
             cleared_round=alarm.cleared,
-            cleared=None if alarm.cleared is None else self._when(alarm.cleared, _reset_ms(episode)),
+            cleared=None if alarm.cleared is None else self._when(alarm.cleared, _cleared_ms(episode)),
             sensors=views._set(episode.sensors, ALARM_RANGES),
             place=views.places([origin.alarm.sensor])[0] if reading else None,
             channel=self._channel(origin, settings),
@@ -160,6 +162,7 @@ class AlarmViews(Views):
             disproved=alarm.disproved,
             beyond=self._excursion(alarm),
             drifts=[*map(self._drift, alarm.drifts)],
+            fed=is_fed(alarm.origin, self._history().site),
         )
 
     def _drift(self, drift: StoredDrift) -> models.SensorDrift:
@@ -296,12 +299,14 @@ class AlarmViews(Views):
         return models.Absences(round, longest(unreached), longest(no_reading), whole)
 
     def watched(self, index: AlarmIndex) -> list[models.Watched]:
-        pins, tracker = index.pins(), index.tracker
-        alarmed = {*tracker.outliers.cases, *(each.shown for each in tracker.limits.incidents.values())}
-        views, latest, wanted = self.of(index.site), self.under(), index.wanted().sensors
-        alarmed |= {
-            s for each in tracker.limits.incidents.values() for s in wanted if is_among(s, each.beyond)
+        pins, trackers = index.pins(), index.memory.panel.trackers
+        incidents = [each for tracker in trackers for each in tracker.limits.incidents.values()]
+        alarmed = {
+            *(s for tracker in trackers for s in tracker.outliers.cases),
+            *(x.shown for x in incidents),
         }
+        views, latest, wanted = self.of(index.site), self.under(), index.wanted().sensors
+        alarmed |= {s for each in incidents for s in wanted if is_among(s, each.beyond)}
 
         def lists(site: Site, sensor: int) -> bool:
             return sensor < site.sensors and bool(site.in_use([sensor])[0])
@@ -385,7 +390,9 @@ class AlarmViews(Views):
     def _fallen_silent(self, episodes: Episodes) -> list[tuple[int, int, int]]:
         """The unreached stretches, and since which round. An outage of all says nothing of any one sensor."""
         unreached = episodes.tracker.listed("unreached")
-        if sum(stop - start for start, stop, _ in unreached) < sum(b - a for a, b in self._site.roster):
+        if sum(stop - start for start, stop, _ in unreached) < sum(
+            b - a for a, b in self._site.side().roster
+        ):
             return unreached
         outage = max(first for _, _, first in unreached)
         return [(start, stop, first) for start, stop, first in unreached if first < outage]
@@ -436,5 +443,5 @@ def _shown(alarm: StoredAlarm) -> int:
     return excursion.shown if excursion and excursion.shown is not None else alarm.origin.alarm.sensor
 
 
-def _reset_ms(episode: Episode) -> int | None:
-    return next((deed.time_ms for deed in episode.deeds if deed.change == "reset"), None)
+def _cleared_ms(episode: Episode) -> int | None:
+    return next((deed.time_ms for deed in episode.deeds if deed.change == "reset"), episode.alarm.cleared_ms)

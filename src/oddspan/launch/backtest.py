@@ -10,7 +10,6 @@ from collections import defaultdict
 from collections.abc import Callable, Iterator
 from contextlib import closing
 from dataclasses import dataclass, field
-from itertools import islice
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Final, TypeVar
@@ -34,6 +33,7 @@ from oddspan.launch.run import publish
 from oddspan.launch.summary import summarize
 from oddspan.log.database import StoreError
 from oddspan.log.decision import Decision, members
+from oddspan.log.late import id_of, late_body, verdict_digest
 from oddspan.log.record import Identity, LogHead, LogRecord, Note, RoundRecord
 from oddspan.log.replica import State
 from oddspan.log.revisions import notes_of
@@ -103,10 +103,10 @@ class _Log:
 
     def __init__(self, store: Store, history: History, medians: MedianBook) -> None:
         self._store, self._history, self._medians = store, history, medians
-        self._time_ms, self._drift = 0, DriftRule(ArchiveStore())
+        self._time_ms, self._fed_rounds, self._drift = 0, 0, DriftRule(ArchiveStore())
         self._identity = Identity.new(history.sites[0].fingerprint, ["backtest"], START_TIME)
         self._tip, self._unwritten = LogHead.origin(self._identity), list[LogRecord]()
-        self._notes: dict[str, Note] = {}
+        self._notes, self._note_ids = list[Note](), set[str]()
         self._entries: dict[int, RoundRecord] = {}
         self.index = AlarmIndex(None, lambda: history)
         store.open()
@@ -116,27 +116,35 @@ class _Log:
         return [self._entries[number] for number in range(first, first + limit)]
 
     def notes(self, first: int, limit: int) -> list[Note]:
-        return [*islice(self._notes.values(), first, first + limit)]
+        return self._notes[first : first + limit]
 
     def play(self, rounds: int, progress: Callable[[int], None]) -> Iterator[Decision]:
         wired, explained, watched = WiredSensors(), with_histograms(range(rounds)), tuple[int, ...]()
         for revision, (site, numbers) in enumerate(self._history.spells(range(rounds))):
             for note_id, body in notes_of(self._history.revisions[revision]):
-                if note_id not in self._notes:
-                    self._notes[note_id] = self._append(self._tip.next_note(note_id, body))
-            judge, sensors = CentralJudge(site), np.arange(site.sensors)
+                self._note(note_id, body)
+            sensors = np.arange(site.sensors)
+            judges = [(CentralJudge(side), side.measures(sensors)) for side in site.sides]
             wired.revise(site, sensors[site.in_use(sensors)])
             values, temperatures = site.values(sensors), site.temperatures(sensors)
-            for number, steps, distance in _rows(site, judge, numbers):
+            for number, steps, distance in _rows(site, CentralJudge(site), numbers):
                 raw, celsius = values(number), temperatures(number)
                 is_new_block = self._take_readings(site, number, raw, celsius)
-                decision = structs.replace(
-                    judge.decision(number, steps, distance, watched, explained=number in explained),
-                    time_ms=readings_ms(site, number),
-                    **wired.take(number, sensors, raw, celsius)._asdict(),
+                motions, lines = wired.take(number, sensors, raw, celsius)
+                decision, *beside = (
+                    structs.replace(
+                        judge.decision(
+                            number, np.where(own, steps, np.nan), distance, watched, None, number in explained
+                        ),
+                        time_ms=readings_ms(site, number),
+                        motions=[each for each in motions if own[each[0]]],
+                        lines=[each for each in lines if own[each[0]]],
+                    )
+                    for judge, own in judges
                 )
                 yield decision
                 self._entries[number] = self._append(self._tip.next_round(decision.encode()))
+                yield from (self._save_fed(each) for each in beside if each.covered)
                 if is_new_block:
                     self._check_drift(site)
                 if self._has_news() or number % WATCH_ROUNDS == 0:
@@ -146,6 +154,13 @@ class _Log:
         self._archive()
         self._check_drift(self._history.site)
         progress(self._write())
+
+    def _save_fed(self, decision: Decision) -> Decision:
+        """The fed channels have a round wherever the file has any of their readings."""
+        fed = structs.replace(decision, round=self._fed_rounds, time_ms=self._time_ms, fed=True, in_turn=True)
+        self._note(id_of(verdict_digest(fed), body := fed.encode()), late_body(body))
+        self._fed_rounds += 1
+        return fed
 
     def _take_readings(self, site: Site, number: int, values: Floats, celsius: Floats) -> bool:
         """Returns whether they begin a block."""
@@ -161,8 +176,7 @@ class _Log:
     def _archive(self) -> None:
         """The block of the last round is over."""
         for batch in self._medians.new_batches(self._history, math.inf):
-            if (note_id := medians_id(batch)) not in self._notes:
-                self._notes[note_id] = self._append(self._tip.next_note(note_id, medians_body(batch)))
+            self._note(medians_id(batch), medians_body(batch))
 
     def _check_drift(self, site: Site) -> None:
         """Nobody resets an alarm here."""
@@ -172,7 +186,12 @@ class _Log:
         if days := due_days(store, site, self._time_ms):
             active = [DriftEnd(each.last_rise.sensors, None) for each in self.index.drift_alarms()]
             check, note_id = self._drift.check(days, site, active), check_id(store.read.check)
-            self._notes[note_id] = self._append(self._tip.next_note(note_id, msgspec.msgpack.encode(check)))
+            self._note(note_id, msgspec.msgpack.encode(check))
+
+    def _note(self, note_id: str, body: bytes) -> None:
+        if note_id not in self._note_ids:
+            self._note_ids.add(note_id)
+            self._notes.append(self._append(self._tip.next_note(note_id, body)))
 
     def _append(self, record: Record) -> Record:
         self._tip = self._tip.after([record])

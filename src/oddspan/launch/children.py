@@ -45,7 +45,14 @@ def command_of(name: str) -> str:
 
 
 def argv(cluster_file: Path, name: str, feed: Sequence[str] = ()) -> list[str]:
-    which = ["--name", name] if role_of(name) == "station" else feed or ["--index", str(host_index(name))]
+    role = role_of(name)
+    which = (
+        ["--name", name]
+        if role == "station"
+        else ["--index", str(host_index(name))]
+        if role == "host"
+        else feed
+    )
     # -P: a folder named like a module in the working directory must not be imported in its place.
     return [sys.executable, "-P", "-m", "oddspan", command_of(name), "--cluster", str(cluster_file), *which]
 

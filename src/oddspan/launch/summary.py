@@ -26,15 +26,16 @@ def summarize(
     """`radio` and `meters` leave out the warm-up. A backtest has neither."""
     site = history.site
     statuses: Counter[str] = Counter()
+    fed: Counter[str] = Counter()
     flagged: Counter[int] = Counter()
     ranked: Counter[int] = Counter()
     played = set[int]()
     beyond: Counter[int] = Counter()
     covered = unreached = readings = 0
     for decision in decisions:
-        statuses[decision.status] += 1
+        (fed if decision.fed else statuses)[decision.status] += 1
         played.add(decision.revision)
-        measuring = history.sites[decision.revision].measuring
+        measuring = history.sites[decision.revision].side(decision.fed).measuring
         readings += sum(stop - start for start, stop in measuring)
         covered += decision.covered
         unreached += sum(stop - start for start, stop in common(decision.unreached, measuring))
@@ -50,6 +51,11 @@ def summarize(
         "Rounds": ", ".join(f"{count:,} {status}" for status, count in statuses.most_common()),
         "Coverage": f"{covered:,} of {readings:,} readings; {unreached:,} unreached",
     }
+    if site.fed:
+        rows["Fed rounds"] = ", ".join(f"{count:,} {status}" for status, count in fed.most_common()) or (
+            "none, as "
+            + ("only the mesh is played; see `run --no-radio`" if radio else "the readings lack them")
+        )
     if any(channel.threshold_steps is not None for channel in site.channels):
         rows["Outliers"] = f"{flagged.total():,} beyond the threshold"
         if flagged:

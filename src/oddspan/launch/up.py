@@ -47,7 +47,7 @@ class UpOptions:
     from_record: str | None = None
     alertmanagers: tuple[str, ...] = ()
     feed: FeedOptions | None = None
-    """It takes the place of the hosts."""
+    """It takes the place of the hosts, unless the site has fed channels beside a mesh."""
     rewind: bool = False
 
 
@@ -70,7 +70,7 @@ def serving(site: Site, folder: Path, options: UpOptions, tell: Callable[[str], 
             tell(f"Note: {note}")
         own = [f"--site={site.folder.absolute()}"]  # It may declare all of the feed's sources.
         feed = own + options.feed.arguments(folder / "mqtt-password") if options.feed else []
-        if not feed:
+        if not cluster.gateways:
             stated = answer_for(history, folder, cluster, options.from_record, tell, options.rewind)
             cluster = structs.replace(
                 cluster, first_round=stated.first_round, answer=stated.answer, rewind=stated.rewind
@@ -129,8 +129,12 @@ def _edits(longest: History, folder: Path, tell: Callable[[str], None]) -> SiteR
 def _plan(site: Site, folder: Path, earlier: Cluster | None, options: UpOptions, ports: Ports) -> Cluster:
     hosts, seed = options.hosts or 1, options.seed or 0
     http_ports = [USUAL_PORT + index for index in range(2 if options.no_spare else 3)]
+    is_beside = site.settings.has_fed_channels
+    is_only_fed = bool(options.feed) and not is_beside
     if earlier:
-        if bool(earlier.gateways) != bool(options.feed):
+        if earlier.gateways and is_beside:
+            raise UserError(f"the rounds in {folder} are a feed's, so a mesh beside it needs a new folder")
+        if bool(earlier.gateways) != is_only_fed:
             made = "with" if earlier.gateways else "without"
             raise UserError(f"{folder} was made {made} --feed; go on {made} it, or name a new folder")
         hosts, seed = len(earlier.host_addresses), earlier.seed if options.seed is None else options.seed
@@ -144,7 +148,7 @@ def _plan(site: Site, folder: Path, earlier: Cluster | None, options: UpOptions,
     else:
         http = [ports.take(Address(options.listen, options.port + index)) for index in range(len(http_ports))]
 
-    cluster = place(ports, site, http, 0 if options.feed else hosts)
+    cluster = place(ports, site, http, 0 if is_only_fed else hosts)
     certificate, private_key = (
         path and str(path.absolute()) for path in (options.certificate, options.private_key)
     )
@@ -154,6 +158,7 @@ def _plan(site: Site, folder: Path, earlier: Cluster | None, options: UpOptions,
     cluster = structs.replace(
         cluster,
         stations=tuple(stations),
+        feed=is_beside,
         speed=options.speed,
         seed=seed,
         webhook=options.webhook,

@@ -13,6 +13,9 @@ from oddspan.protocol.names import FIRST_CLOCK, Names, RoundName
 
 _VERSION: Final = 6
 _FIRST_NAMED_VERSION: Final = 6
+_FED: Final = 128
+_IN_TURN: Final = 64
+"""These two are bits beside the version, so a program that knows no fed channels refuses such a verdict."""
 _TIME_BYTES: Final = 8
 _REVISION_BYTES: Final = 4
 HEAD_BYTES: Final = 2 + _TIME_BYTES + _REVISION_BYTES
@@ -126,6 +129,10 @@ class Decision(Struct, frozen=True):
     """The sensors for which it has a second reading of its time. It repeats the others' first."""
     awaited: Ranges = []
     """Those of the unreached whose records were not yet due, as a reading beyond a limit ended the wait."""
+    fed: bool = False
+    """It is of the fed channels beside a mesh, and says nothing of the others."""
+    in_turn: bool = False
+    """And it is the feed's own round of its time, not a late verdict."""
 
     @property
     def tick(self) -> int:
@@ -142,7 +149,7 @@ class Decision(Struct, frozen=True):
 
     def like(self, other: "Decision") -> "Decision":
         """For a refusal beside that saved round: on its clock, and under its revision and placing."""
-        inherited = "clock", "tick_offset", "revision", "placing", "bookmark"
+        inherited = "clock", "tick_offset", "revision", "placing", "bookmark", "fed", "in_turn"
         return structs.replace(self, **{field: getattr(other, field) for field in inherited})
 
     def opened(self) -> "Decision":
@@ -152,7 +159,7 @@ class Decision(Struct, frozen=True):
 
     def encode(self) -> bytes:
         out = Writer()
-        out.fixed(self.version, 8)
+        out.fixed(self.version | _FED * self.fed | _IN_TURN * self.in_turn, 8)
         breached = any(channel.beyond for channel in self.channels)
         if self.version > 1:
             extras = _RECALLS * bool(self.earlier) | _WITHHOLDS * bool(self.withheld)
@@ -212,7 +219,8 @@ class Decision(Struct, frozen=True):
     def decode(data: bytes, explained: bool = True) -> "Decision":
         """The explanation takes most of the time, and may be left empty unless `explained`."""
         source = Reader(data)
-        if not 1 <= (version := source.fixed(8)) <= _VERSION:
+        version = source.fixed(8) - _FED * is_fed(data) - _IN_TURN * is_fed_round(data)
+        if not 1 <= version <= _VERSION:
             raise DecodeError(f"a decision of version {version}; this program reads up to version {_VERSION}")
         flags = source.fixed(8) if version > 1 else 0
         for flag, size in (_DATED, _TIME_BYTES), (_REVISED, _REVISION_BYTES):
@@ -253,6 +261,8 @@ class Decision(Struct, frozen=True):
             withheld,
             motions=motions,
             lines=lines,
+            fed=is_fed(data),
+            in_turn=is_fed_round(data),
         )
         if version >= _FIRST_NAMED_VERSION:
             decision = _read_origin(source, decision)
@@ -283,6 +293,14 @@ def revision_of(body: bytes) -> int:
     """The same for its `revision`."""
     start = 2 + _TIME_BYTES * (_flags(body) & _DATED)
     return int.from_bytes(body[start : start + _REVISION_BYTES]) if _flags(body) & _REVISED else 0
+
+
+def is_fed(body: bytes) -> bool:
+    return bool(int.from_bytes(body[:1]) & _FED)
+
+
+def is_fed_round(body: bytes) -> bool:
+    return is_fed(body) and bool(body[0] & _IN_TURN)
 
 
 def withholds(body: bytes) -> bool:

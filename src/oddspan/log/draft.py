@@ -4,7 +4,7 @@ from typing import Final
 
 from msgspec import Struct
 
-from oddspan.log.decision import Decision
+from oddspan.log.decision import Decision, is_fed_round
 from oddspan.log.late import verdict_digest
 from oddspan.log.record import Count
 from oddspan.protocol.names import Names, RoundName
@@ -36,11 +36,12 @@ class Draft(Struct, frozen=True, array_like=True):
 
     @property
     def is_verdict(self) -> bool:
-        return self.grade > REFUSED
+        """Whether it is saved even without a number. A feed's refusals say that its sensors are missing."""
+        return self.grade > REFUSED or is_fed_round(self.body)
 
 
 def draft_of(decision: Decision) -> Draft:
     origin = decision.name, decision.after, decision.placing
     verdict = decision.opened()
     merit = _GRADES[verdict.status], verdict.covered
-    return Draft(*origin, *merit, verdict_digest(verdict), decision.encode())
+    return Draft(*origin, *merit, verdict_digest(verdict), decision.encode(), late=decision.fed)

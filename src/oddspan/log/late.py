@@ -1,7 +1,7 @@
-"""Late verdicts: those that cannot take a round's number. The pair saves each once, as a note.
+"""The verdicts that take no round's number: late ones, and a feed's rounds beside a mesh. Each is a note.
 
 The note's id holds the verdict's digest. The log saves an id only once, so any number of stations may offer
-the same verdict any number of times.
+the same verdict any number of times. A *fed round's* id begins with its time, so the index finds it by that.
 """
 
 import hashlib
@@ -10,10 +10,11 @@ from typing import Final
 import msgspec
 from msgspec import Struct, structs
 
-from oddspan.log.decision import Decision, Explanation
+from oddspan.log.decision import Decision, Explanation, is_fed_round, time_of
 from oddspan.log.record import SEAL_BYTES, Note
 
 LATE: Final = "late-"
+FED: Final = "fed-"
 _DIGEST_VERSION: Final = 6
 """Saved ids depend on this stored form, whichever a verdict itself has."""
 
@@ -49,6 +50,18 @@ def late_id(digest: bytes) -> str:
     return f"{LATE}{digest.hex()}"
 
 
+def fed_id(time_ms: int) -> str:
+    """How the ids of that time begin. They sort by it."""
+    return f"{FED}{min(max(time_ms, 0), 10**15 - 1):015}"
+
+
+def id_of(digest: bytes, encoded_decision: bytes) -> str:
+    """Its head is enough."""
+    if is_fed_round(encoded_decision):
+        return f"{fed_id(time_of(encoded_decision) or 0)}-{digest.hex()}"
+    return late_id(digest)
+
+
 def late_body(encoded_decision: bytes) -> bytes:
     return msgspec.msgpack.encode(_Late(encoded_decision))
 
@@ -61,6 +74,10 @@ def unsealed_late_body(encoded_decision: bytes) -> bytes:
 
 def is_late(note: Note) -> bool:
     return note.id.startswith(LATE)
+
+
+def is_verdict(note: Note) -> bool:
+    return note.id.startswith((LATE, FED))
 
 
 def encoded_verdict(note: Note) -> bytes:

@@ -14,9 +14,9 @@ from msgspec import structs
 
 from oddspan.errors import DecodeError
 from oddspan.log.calendar import Sighting
-from oddspan.log.decision import LACKS_REVISION, Decision, Withheld, refused, revision_of, withholds
+from oddspan.log.decision import LACKS_REVISION, Decision, Withheld, is_fed, refused, revision_of, withholds
 from oddspan.log.draft import Draft
-from oddspan.log.late import is_late, late_id, verdict_digest
+from oddspan.log.late import FED, id_of, is_late, late_id, verdict_digest, verdict_of
 from oddspan.log.order import End
 from oddspan.log.reader import Span, StoreReader
 from oddspan.log.record import LogRecord, Note, RoundRecord
@@ -48,10 +48,14 @@ class Ledger:
         """The last round that it could read, if that has a time."""
         self._end_is_read = rounds == 0
         self._read_end(steps=rounds.bit_length())
-        self.late = 0
+        self.late = self.fed = 0
+        self.last_fed: Sighting | None = None
+        """These two are of the feed's rounds beside a mesh."""
         with transfer.noting_faults():
             self.late = store.late_count()
             self._count_placings()
+            self.fed = len(fed := store.notes_named(FED))
+            self.last_fed = _sighting(store.notes(max(fed), 1)[0]) if fed else None
 
     def take(self, records: Sequence[LogRecord]) -> None:
         """Call this at each step, with those that were just saved, and `stored` once the store has them."""
@@ -64,6 +68,8 @@ class Ledger:
             if isinstance(record, Note):
                 self._notes[record.id] = record
                 self.late += is_late(record)
+                if record.id.startswith(FED):
+                    self.fed, self.last_fed = self.fed + 1, _sighting(record)
                 if record.id == placing_id(self.end.placing + 1):
                     self._count_placings()
             else:
@@ -89,18 +95,21 @@ class Ledger:
             return True
         with self._transfer.noting_faults():
             if draft.is_verdict:
-                return self._holds(draft.name, draft.digest)
+                return self._is_saved(draft)
             return not self.end.admits(self._opened(draft))
         return False
 
     def candidate(self, draft: Draft) -> Draft | None:
         """As the leader may save it. None if it needs no saving, or if damage hides whether it does."""
         with self._transfer.noting_faults():
-            if not (
-                self._is_withdrawn(draft) or (draft.is_verdict and self._holds(draft.name, draft.digest))
-            ):
+            if not (self._is_withdrawn(draft) or (draft.is_verdict and self._is_saved(draft))):
                 return self._opened(draft)
         return None
+
+    def _is_saved(self, draft: Draft) -> bool:
+        if is_fed(draft.body):
+            return self._has_note(id_of(draft.digest, draft.body))
+        return self._holds(draft.name, draft.digest)
 
     def _count_placings(self) -> None:
         while self.has_note(placing_id(self.end.placing + 1)):
@@ -145,8 +154,14 @@ class Ledger:
         return draft
 
 
+def _sighting(note: Note) -> Sighting:
+    verdict = verdict_of(note)
+    return Sighting(verdict.name, verdict.time_ms or 0)
+
+
 def _withheld(decision: Decision) -> Decision:
     """In a refusal under revision 0, which every log has."""
     held = decision.withheld or Withheld(b"", decision.encode())
     refusal = refused(decision.tick, LACKS_REVISION)
-    return structs.replace(refusal, clock=decision.clock, time_ms=decision.time_ms, withheld=held)
+    kept = {field: getattr(decision, field) for field in ("clock", "time_ms", "fed", "in_turn")}
+    return structs.replace(refusal, withheld=held, **kept)

@@ -510,7 +510,8 @@ class ReplicaNode:
                 own = self._own_status()
                 # No reader can find what the failed write held.
                 was = self.status if write.records else own
-                own = structs.replace(own, revision=was.revision, late=was.late, pending=0, stalled=True)
+                kept = {field: getattr(was, field) for field in ("revision", "late", "fed", "last_fed")}
+                own = structs.replace(own, pending=0, pending_fed=0, stalled=True, **kept)
                 self.status = structs.replace(own, reason=f"it cannot write to its store: {error}")
             return False
         self._synced, self._stuck, self._wrote_s = head, None, now_s
@@ -541,9 +542,11 @@ class ReplicaNode:
             duty = stand_in.duty(self._gateways[0], queue.frontier.rounds, now_s)
             duty = None if trust.disks.rejected else duty
             # Only the conductor tells of pending rounds, or each station would send the same alarms.
-            pending = len(queue.drafts) if duty else 0
+            pending, fed = (len(queue.drafts), queue.fed) if duty else (0, 0)
             names = names_of(queue.names, stand_in.beats(now_s).values())
-            self.status = structs.replace(self.status, duty=duty, pending=pending, names=names)
+            self.status = structs.replace(
+                self.status, duty=duty, pending=pending, pending_fed=fed, names=names
+            )
         return self._beats(lambda peer: self._stalled_beat(peer, now_s), now_s) + sends
 
     def _look_for_damage(self, now_s: float) -> None:
@@ -653,6 +656,9 @@ class ReplicaNode:
             rounds=state.saved.rounds,
             notes=state.saved.notes,
             late=ledger.late,
+            fed=ledger.fed,
+            last_fed=ledger.last_fed,
+            pending_fed=queue.fed,
             revision=revision_of(ledger.end.body),
             last_name=ledger.end.name if ledger.end.rounds else None,
             last=ledger.last,

@@ -12,9 +12,9 @@ import msgspec
 from msgspec import structs
 
 from oddspan.log.calendar import Calendar, Dated
-from oddspan.log.decision import Decision, dated, refused, revision_of, time_of
+from oddspan.log.decision import Decision, dated, is_fed, refused, revision_of, time_of
 from oddspan.log.draft import EXACT, REFUSED, Draft
-from oddspan.log.late import late_body, late_id
+from oddspan.log.late import id_of, late_body
 from oddspan.log.ledger import Ledger, offset_id
 from oddspan.log.messages import BATCH_ROUNDS, Offer
 from oddspan.log.order import End, ordered
@@ -46,12 +46,11 @@ def propose(
         horizon = rounds[-1].number + 1 + max(each.rest for each in offers)
         stop = _stop(end, rounds, horizon, patience, calendar.round_ms / 1000)
         stop = stop if unplayed is None else min(stop, unplayed)
-    late = []
+    late, is_held = [], False
     for number, draft in steps:
-        if number is None and draft.is_verdict:
+        is_held |= number is not None and number >= stop  # What comes after is late only if that is saved.
+        if number is None and draft.is_verdict and (is_fed(draft.body) or not is_held):
             late.append(draft)
-        elif number is not None and number >= stop:
-            break  # What comes after is late only if this round is saved.
     # A feed's late verdict adds to its round, so the alarms must have had that.
     names = {each.draft.name for each in rounds if each.draft.final}
     yield from (_late_note(each) for each in late if each.name not in names)
@@ -61,7 +60,7 @@ def propose(
 
 
 def _late_note(draft: Draft) -> Unchained:
-    return Unchained(late_body(draft.body), late_id(draft.digest))
+    return Unchained(late_body(draft.body), id_of(draft.digest, draft.body))
 
 
 def foreseen(

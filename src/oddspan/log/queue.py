@@ -13,7 +13,7 @@ from typing import Final, NamedTuple
 
 from msgspec import structs
 
-from oddspan.log.decision import HEAD_BYTES
+from oddspan.log.decision import HEAD_BYTES, is_fed
 from oddspan.log.draft import Draft
 from oddspan.log.messages import BATCH_ROUNDS, Offer, bounded
 from oddspan.log.order import End, ordered
@@ -39,6 +39,8 @@ class Queue:
         self._bodies: dict[int, bytes] = {}
         """Both go by position. An abridged draft has a body here until it is stored, and once offered."""
         self.drafts = {draft.digest: self._kept(draft) for draft in stored}
+        self.fed = sum(is_fed(draft.body) for draft in self.drafts.values())
+        """How many are of a feed beside a mesh."""
         self._next_position = max((draft.position + 1 for draft in self.drafts.values()), default=0)
         self._unstored: list[Draft] = []
         self._settled: list[int] = []
@@ -61,7 +63,10 @@ class Queue:
     @property
     def names(self) -> Names:
         """Of the rounds with which the log may end before this station's next verdict."""
-        newest = [draft.name for draft in islice(reversed(self.drafts.values()), 1) if not draft.late]
+        own = (draft for draft in reversed(self.drafts.values()) if not is_fed(draft.body))
+        newest = [
+            draft.name for draft in islice(own, 1 if len(self.drafts) > self.fed else 0) if not draft.late
+        ]
         return merged(newest, (end.name for end in (self.frontier, self.end) if end.rounds))
 
     def copy(self) -> "Queue":
@@ -81,6 +86,7 @@ class Queue:
         self._unstored.append(whole := structs.replace(draft, position=self._next_position))
         self.drafts[draft.digest] = draft = self._kept(whole)
         self._next_position += 1
+        self.fed += is_fed(draft.body)
         if draft is not whole:
             self._bodies[draft.position] = whole.body
         if self.frontier.admits(draft):
@@ -130,6 +136,7 @@ class Queue:
         for draft in drafts:
             self._settled.append(position := self.drafts.pop(draft.digest).position)
             self._held_bytes -= 0 if position in self.abridged else len(draft.body)
+            self.fed -= is_fed(draft.body)
             self.abridged.discard(position)
             self._bodies.pop(position, None)
 

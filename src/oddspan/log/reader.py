@@ -5,7 +5,7 @@ store's size, and damage is never served.
 """
 
 import sqlite3
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, closing, contextmanager
 from pathlib import Path
 from typing import Final, NamedTuple, cast
@@ -23,7 +23,7 @@ from oddspan.log.database import (
 from oddspan.log.decision import Decision, ranges, time_of
 from oddspan.log.disks import Disks
 from oddspan.log.draft import Draft, draft_of
-from oddspan.log.late import LATE
+from oddspan.log.late import FED, LATE
 from oddspan.log.record import (
     Chain,
     Gap,
@@ -135,7 +135,18 @@ class StoreReader:
         query = f"SELECT number {_LATE_NOTES} ORDER BY number LIMIT ? OFFSET ?"
         with self._connection() as db:
             numbers = [number for (number,) in db.execute(query, (limit, first))]
-        return [note for start, stop in ranges(numbers) for note in self.notes(start, stop - start)]
+        return self.numbered(numbers)
+
+    def fed(self, after: str, limit: int) -> list[Note]:
+        """Up to `limit` of the fed rounds whose ids come after that one, in the order of their times."""
+        query = "SELECT number FROM notes INDEXED BY notes_by_id WHERE id > ? AND id < ? ORDER BY id LIMIT ?"
+        with self._connection() as db:
+            numbers = [number for (number,) in db.execute(query, (max(after, FED), f"{FED}~", limit))]
+        return self.numbered(numbers)
+
+    def numbered(self, numbers: Sequence[int]) -> list[Note]:
+        found = {each.number: each for a, b in ranges(numbers) for each in self.notes(a, b - a)}
+        return [found[number] for number in numbers]
 
     def late_count(self) -> int:
         with self._connection() as db:

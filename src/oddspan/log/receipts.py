@@ -7,7 +7,7 @@ from contextlib import suppress
 
 from msgspec import structs
 
-from oddspan.log.decision import Decision
+from oddspan.log.decision import HEAD_BYTES, Decision
 from oddspan.log.draft import Draft, draft_of
 
 
@@ -37,8 +37,9 @@ class Receipts:
             if draft.last_loss == last_loss:
                 draft = structs.replace(draft, last_loss=None)
             add(draft)
-            # The log finds a verdict by its digest, and a long queue keeps no bodies in memory.
-            self._owed.append((structs.replace(draft, body=b"") if draft.is_verdict else draft, saved))
+            # The log finds a verdict by its digest and its head, and a long queue keeps no bodies in memory.
+            head = structs.replace(draft, body=draft.body[:HEAD_BYTES])
+            self._owed.append((head if draft.is_verdict else draft, saved))
 
     def settle(self, queued: Container[bytes], settles: Callable[[Draft], bool]) -> None:
         while self._owed and (self._owed[0][1].done() or self._owed[0][0].digest not in queued):

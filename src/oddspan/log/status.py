@@ -61,6 +61,11 @@ class ReplicaStatus(Struct, frozen=True):
     """What is wrong with the station that is left out, if that is another."""
     stale: bool = False
     """It is not `serving`, but what it has saved may be shown as stale."""
+    fed: int = 0
+    last_fed: Sighting | None = None
+    """These two are of the saved rounds of a feed beside a mesh."""
+    pending_fed: int = 0
+    """How many of the `pending` are that feed's."""
 
     @property
     def last_saved(self) -> int | None:

@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import Final
 
 from oddspan.errors import UserError
-from oddspan.net.config import Cluster, role_of
+from oddspan.net.config import FEED, Cluster, role_of
 from oddspan.net.keys import revoked_keys
 
 log = logging.getLogger(__name__)
@@ -41,7 +41,8 @@ class Admission:
         if serial in self.revoked:
             return "has a key that is revoked"
         # A gateway's key is leave enough, so one can be added while the stations run.
-        is_known = peer in self.cluster.members or role_of(peer) == self.cluster.peer_role == "gateway"
+        is_gateway = peer != FEED and role_of(peer) == self.cluster.peer_role == "gateway"
+        is_known = peer in self.cluster.members or is_gateway
         return None if is_known and peer != self._name else f"is no peer of {self._name} in the cluster file"
 
     def greeting(self, peer: str, is_current: bool = True) -> bytes:

@@ -28,6 +28,9 @@ MAX_SPEED: Final = 10_000
 _HOST_PREFIX: Final = "host-"
 _GATEWAY_PREFIX: Final = "gateway_"
 """No station's name has an underscore."""
+FEED: Final = f"{_GATEWAY_PREFIX}feed"
+FEED_PEER: Final = -1
+"""The name and the index of a feed beside a mesh. One that is a site's only source is gateway 0."""
 _RANGE: Final = re.compile(r"\{([0-9]{1,9})\.\.([0-9]{1,9})\}")
 _ADDRESS: Final = re.compile(r"(?:\[([0-9a-fA-F:.]+)\]|([A-Za-z0-9._-]+)):([0-9]{1,5})")
 
@@ -80,7 +83,7 @@ def host_index(name: str) -> int:
 
 def peer_index(name: str) -> int:
     """Of a host, or of a real gateway."""
-    return host_index(name.removeprefix(_GATEWAY_PREFIX))
+    return FEED_PEER if name == FEED else host_index(name.removeprefix(_GATEWAY_PREFIX))
 
 
 def role_of(name: str) -> Role:
@@ -179,6 +182,8 @@ class Cluster(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=Tru
     """Each follows the log and serves it, but never votes, and has no gateways."""
     leave_out_seconds: Annotated[float, Meta(ge=5, le=10**9)] = 60.0
     """How long one of three stations is away before the two others go on as a pair."""
+    feed: bool = False
+    """A feed reads the site's fed channels, beside the hosts or the real gateways."""
     file: str = ""
     """Set by `load_cluster`."""
 
@@ -202,12 +207,18 @@ class Cluster(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=Tru
         return [self.peer_name(index) for index in range(self.gateways or len(self.host_addresses))]
 
     def peer_name(self, index: int) -> str:
+        if index == FEED_PEER:
+            return FEED
         return f"{_GATEWAY_PREFIX}{index}" if self.gateways else host_name(index)
+
+    @property
+    def feed_name(self) -> str:
+        return self.peer_name(FEED_PEER if self.feed else 0)
 
     @cached_property
     def names(self) -> list[str]:
         """Of every process."""
-        return [*self.station_names, *self.copy_names, *self.peer_names]
+        return [*self.station_names, *self.copy_names, *self.peer_names, *[FEED] * self.feed]
 
     @cached_property
     def members(self) -> frozenset[str]:
@@ -299,6 +310,8 @@ def check_cluster(cluster: Cluster) -> None:
         raise UserError("a cluster needs either [hosts], which simulate the mesh, or a number of `gateways`")
     if cluster.gateways and (cluster.lockstep or cluster.speed != 1):
         raise UserError("real gateways keep real time, so `lockstep` and `speed` need [hosts]")
+    if cluster.feed and (cluster.lockstep or cluster.speed != 1):
+        raise UserError("a feed keeps real time, so `feed` goes with neither `lockstep` nor `speed`")
     if len(cluster.host_addresses) > MAX_HOSTS:
         raise UserError(f"a cluster has at most {MAX_HOSTS:,} hosts")
     owners: dict[Address, str] = {}

@@ -43,6 +43,7 @@ LASTING: Final = timedelta(days=7)
 """An alert that expired while the stations were down would be announced as resolved."""
 RENEWAL: Final = timedelta(hours=1)
 NOT_SAVING: Final = "OddspanNotSaving"
+_FED: Final = {"side": "fed"}
 DISK_FILLING: Final = "OddspanDiskFilling"
 LOST: Final = "Lost: the log has no such alarm, as after a restore. Nobody has acknowledged it"
 _ALERTS: Final = "/api/v2/alerts"
@@ -69,7 +70,8 @@ class Alertmanager:
         """What it is known to have had since it started, and when."""
         self._calls: list[Alert] = []
         """This station's own `OddspanNotSaving`, as far as it knows them to be firing."""
-        self._has_called = False
+        self._called = set[bool]()
+        """The sides whose standstills it has told of, by whether they are fed."""
         self._ran_s = self._woke_s = self._asked_s = 0.0
         """When it last ran, last came out of a pause, and last began to catch up."""
         self._failing = Delay()
@@ -106,7 +108,7 @@ class Alertmanager:
         return (
             pager.leads,
             pager.is_alone,
-            bool(pager.outage),
+            [bool(pager.outage_of(fed)) for fed in (False, True)],
             [*map(self._has_ended, self._calls)],
             events,
             ahead,
@@ -207,7 +209,10 @@ class Alertmanager:
         answered = list(filter(self._has_ended, own))
         await self._resolve([(each, "It saves again") for each in answered])
         self._calls = [each for each in own if each not in answered]
-        may_come = len(calls) > len(answered) or self._pager.indexer.is_slow
+        may_come = (
+            any(each not in answered and "side" not in each.labels for each in calls)
+            or self._pager.indexer.is_slow
+        )
         for start in range(0, len(others), _AT_ONCE):
             over = partial(self._over, others[start : start + _AT_ONCE], may_come)
             await self._resolve(await self._pager.ask(over))
@@ -271,12 +276,13 @@ class Alertmanager:
 
     def _not_saving(self) -> list[Alert]:
         pager, station = self._pager, self._pager.watch.status.name
-        if not (outage := pager.outage):
-            return []
-        self._has_called = True
-        told = {"summary": f"Station {station} {outage}", "rounds": str(pager.watch.rounds)}
-        labels = {"alertname": NOT_SAVING, **self._cluster, "station": station}
-        return [Alert(labels, told | {"dashboard": self._dashboard})]
+        calls = []
+        for fed in (fed for fed in (False, True) if pager.outage_of(fed)):
+            self._called.add(fed)
+            told = {"summary": f"Station {station} {pager.outage_of(fed)}", "rounds": str(pager.saved(fed))}
+            labels = {"alertname": NOT_SAVING, **self._cluster, "station": station, **(_FED if fed else {})}
+            calls.append(Alert(labels, told | {"dashboard": self._dashboard}))
+        return calls
 
     def _is_ours(self, alert: Alert) -> bool:
         """The site may have been renamed since. Only a station without a log goes by that name."""
@@ -287,8 +293,8 @@ class Alertmanager:
         return self._is_ours(call) and call.labels.get("station") == self._pager.watch.status.name
 
     def _has_ended(self, call: Alert) -> bool:
-        rounds = call.annotations.get("rounds", "")
-        return self._pager.has_ended(int(rounds) if rounds.isdecimal() else -1, not self._has_called)
+        rounds, fed = call.annotations.get("rounds", ""), _FED.items() <= call.labels.items()
+        return self._pager.has_ended(int(rounds) if rounds.isdecimal() else -1, fed not in self._called, fed)
 
     def _over(self, alerts: list[Alert], may_come: bool, index: AlarmIndex) -> list[tuple[Alert, str]]:
         """With their outcomes. A rise that the log lacks stays if it `may_come`, as from a lone station."""

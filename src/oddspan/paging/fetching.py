@@ -14,6 +14,7 @@ from typing import Final
 import msgspec
 
 from oddspan.alarms.events import StoredEvent
+from oddspan.alarms.panel import is_fed
 from oddspan.alarms.reading import first_notes, first_rounds
 from oddspan.api.backend import Backend, Unavailable
 from oddspan.api.watch import StatusWatch
@@ -119,6 +120,8 @@ class Fetching:
             return page[-1].number if page else after, rises
 
         last, events = await self._indexer.ask(risen, yielding=True)
+        # Beside a mesh, a fed sensor's rounds hold all that is known of it.
+        events = [each for each in events if not is_fed(each.rise, self._backend.site)]
         rounds = await asyncio.to_thread(lambda: [self._round_of(each, oldest) for each in events])
         for round, own in groupby(zip(rounds, events, strict=True), itemgetter(0)):
             if round is None:

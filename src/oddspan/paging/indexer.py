@@ -231,7 +231,7 @@ class AlarmIndexer:
 
     @property
     def _verdicts(self) -> int:
-        return self._watch.rounds + self._watch.status.late
+        return self._watch.rounds + self._watch.status.late + self._watch.status.fed
 
     async def _await_saved(self, verdicts: int) -> None:
         while self._can_save and self._watch.status.pending and self._verdicts < verdicts:

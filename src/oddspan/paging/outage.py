@@ -1,4 +1,4 @@
-"""The webhook's `not_saving` and `saving_again`. Each station has one id for them.
+"""The webhook's `not_saving` and `saving_again`. Each station has one id for them on each side.
 
 A folder can be lost or rolled back, and no station knows for sure that it has left none open. So it ends
 its id after every restart. The log may not know of an earlier run, and then an empty file shows an open one.
@@ -18,7 +18,8 @@ from oddspan.paging.pager import Pager
 
 _MARK: Final = re.compile(r"not-saving-([0-9]+)(?:-([0-9]+))?")
 """The number in its id, and its first round. Earlier releases used a new number for each outage."""
-_OWN: Final = 0
+_OWN, _FED = 0, 2**62
+"""No earlier release has used the second, which is spelt `fed` in an id."""
 
 
 class OutageNotices:
@@ -28,50 +29,54 @@ class OutageNotices:
         self._station = pager.watch.status.name
         self._open = {int(mark[1]): int(mark[2] or mark[1]) for _, mark in self._marks()}
         """By number, how many rounds were saved when it began."""
-        self._is_told = self._has_called = False
+        self._told, self._called = set[int](), set[int]()
 
     async def run(self) -> None:
         """Reads the log apart from `due`, as a station that cannot read it must still call for help."""
         pager = self._pager
-        while not self._has_called:
+        while not self._called:
             status = pager.watch.status
             with suppress(Unavailable, StoreError):
                 if pager.is_paired:
                     if await asyncio.to_thread(pager.backend.has_run_before):
-                        self._open.setdefault(_OWN, pager.watch.rounds)
+                        for number in (_OWN, _FED)[: 1 + pager.backend.site.has_sides]:
+                            self._open.setdefault(number, pager.saved(number == _FED))
                     return
             await pager.pause(status)
 
     async def due(self) -> Change | None:
         pager, rounds = self._pager, self._pager.watch.rounds
-        if cause := pager.outage:
-            if self._is_told:
-                return None
-            if not self._has_called or _OWN not in self._open:
-                self._open[_OWN], self._has_called = rounds, True
-                await pager.write(partial(self._mark, rounds))
-            return pager.views.notice(self._id(_OWN), rounds, f"station {self._station} {cause}")
+        for number in _OWN, _FED:
+            if (cause := pager.outage_of(number == _FED)) and number not in self._told:
+                if number not in self._called or number not in self._open:
+                    self._open[number] = pager.saved(number == _FED)
+                    self._called.add(number)
+                    await pager.write(partial(self._mark, number, self._open[number]))
+                return pager.views.notice(self._id(number), rounds, f"station {self._station} {cause}")
         for number, began in self._open.items():
-            if pager.has_ended(began, not self._has_called):
+            if pager.has_ended(began, (_FED if number == _FED else _OWN) not in self._called, number == _FED):
                 return pager.views.notice(self._id(number), rounds, None)
         return None
 
     async def accepted(self, notice: Change) -> None:
-        self._is_told = notice.change == "not_saving"
-        if not self._is_told:
-            del self._open[number := int(notice.alarm.rpartition("-")[2])]
+        number = next(each for each in self._open if self._id(each) == notice.alarm)
+        if notice.change == "not_saving":
+            self._told.add(number)
+        else:
+            self._told.discard(_FED if number == _FED else _OWN)
+            del self._open[number]
             await self._pager.write(partial(self._unmark, number))
 
     def _id(self, number: int) -> str:
-        return f"saving-{self._station}-{number}"
+        return f"saving-{self._station}-{'fed' if number == _FED else number}"
 
     def _marks(self) -> list[tuple[Path, re.Match[str]]]:
         return [(path, mark) for path in self._folder.glob("*") if (mark := _MARK.fullmatch(path.name))]
 
-    def _mark(self, rounds: int) -> None:
+    def _mark(self, number: int, rounds: int) -> None:
         with suppress(OSError):
             self._folder.mkdir(exist_ok=True)
-            (self._folder / f"not-saving-{_OWN}-{rounds}").touch()
+            (self._folder / f"not-saving-{number}-{rounds}").touch()
 
     def _unmark(self, number: int) -> None:
         with suppress(OSError):

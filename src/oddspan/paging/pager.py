@@ -65,7 +65,7 @@ class Pager:
         self._recent = RecentAlarms(backend, views)
         self._early = EarlyPages(options.folder)
         self._lock, self._writer = asyncio.Lock(), Threads("pages")
-        self._unable, self._standstill = Delay(), Delay()
+        self._unable, self._standstill, self._feed_standstill = Delay(), Delay(), Delay()
         self._saved: tuple[int | None, int] | None = None
         self._has_webhook = options.webhook is not None
         self._judged_rounds: int | None = None
@@ -106,13 +106,26 @@ class Pager:
         standstill = self._standstill.stall if self.is_troubled else None
         return standstill and f"has no rounds to save: {standstill}"
 
-    def has_ended(self, rounds: int, is_inherited: bool) -> bool:
+    def outage_of(self, fed: bool) -> str | None:
+        """That or, beside a mesh, why the fed channels have long had no rounds. Each side has a page."""
+        if not fed:
+            return self.outage
+        standstill = self._feed_standstill.stall
+        return standstill and f"has no rounds of the fed channels to save: {standstill}"
+
+    def saved(self, fed: bool) -> int:
+        """How many rounds that side has."""
+        return self.watch.status.fed if fed else self.watch.rounds
+
+    def has_ended(self, rounds: int, is_inherited: bool, fed: bool = False) -> bool:
         """Whether the outage is over that this station told of when so many rounds were saved.
 
         A station that has started since knows of no standstill yet, so only the rounds can show it.
         """
-        has_moved = self.watch.rounds != rounds or not (self.is_troubled or is_inherited)
-        return self.is_paired and has_moved and not (self.outage or self._early.kept)
+        is_troubled = bool(self.watch.status.feed_standstill) if fed else self.is_troubled
+        is_over = not (is_troubled or is_inherited) or (fed and not self.backend.site.fed)
+        has_moved = self.saved(fed) != rounds or is_over
+        return self.is_paired and has_moved and not (self.outage_of(fed) or self._early.kept)
 
     async def run(self, is_mute: Callable[[], bool]) -> None:
         """It `is_mute` while it cannot reach its webhook, or any of its Alertmanagers."""
@@ -178,7 +191,7 @@ class Pager:
             await self.pause(status)
 
     def _follow(self, status: Status) -> None:
-        before, self._saved = self._saved, (status.last_saved, status.late)
+        before, self._saved = self._saved, (status.last_saved, status.late + status.fed)
         if not status.saving:
             self._unable.begin("it has no pair")
         elif not status.pending or self._saved != before:  # A pair that saves nothing ends no outage.
@@ -187,6 +200,10 @@ class Pager:
             self._standstill.blame(cause)
         else:
             self._standstill.end()
+        if self.leads and status.feed_standstill:
+            self._feed_standstill.blame(status.feed_standstill)
+        else:
+            self._feed_standstill.end()
         if (needed := self.is_alone and status.log is not None) != self.indexer.needed:
             self.indexer.needed = needed
             self.watch.changed.fire()

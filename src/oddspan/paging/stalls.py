@@ -71,7 +71,8 @@ class Stalls:
     @property
     def _hides_standstill(self) -> bool:
         """A leader is first to tell that rounds have stopped, so it should reach an Alertmanager."""
-        return self._reaches_no_alertmanager and "rounds" in self._watch.status.stalls
+        status = self._watch.status
+        return self._reaches_no_alertmanager and ("rounds" in status.stalls or bool(status.feed_standstill))
 
     def _follow(self, webhook: Webhook, now_s: float) -> None:
         (deliveries, failures), self._counts = self._counts, (webhook.deliveries, webhook.failures)

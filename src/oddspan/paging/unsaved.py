@@ -82,7 +82,7 @@ class _Forecast:
         """How many pending late verdicts it has taken."""
         self.is_whole = True
         """It has not stopped amid the queue."""
-        self._saved_alarms = {*panel.tracker.latches}
+        self._saved_alarms = {*panel.latches}
         self._judged_rounds = self.rounds
         """Up to the last that it has not passed over."""
 
@@ -116,9 +116,9 @@ class _Forecast:
 
     def take_late(self, decision: Decision) -> None:
         verdict, history, views = self._opened(decision, self._backend.history())
-        if verdict.status != "refused":
+        if verdict.status != "refused" or (verdict.in_turn and not verdict.withheld):
             self._doubt_latches(0, site := history.sites[verdict.revision])
-            latest = (self._loan.history if self._loan else history).sites[self._panel.tracker.revision]
+            latest = (self._loan.history if self._loan else history).sites[self._panel.revision]
             events = self._panel.take_late(verdict, site, self._panel.alarms.get, latest=latest)
             self.raised += _ahead(events, history, self._backend.history(), views, verdict)
 
@@ -168,11 +168,11 @@ class _Forecast:
         Two pages are better than none. But a shelf holds, unless the station has been away.
         """
         panel = self._panel
-        for name in sorted(self._saved_alarms & panel.tracker.latches.keys()):
-            alarm, latch = panel.alarms[name].origin.alarm, panel.tracker.latches[name]
+        for name in sorted(self._saved_alarms & panel.latches.keys()):
+            alarm, latch = panel.alarms[name].origin.alarm, panel.latches[name]
             is_ready = latch.resettable or latch.absent_rounds + missed_rounds >= site.alarms.off_rounds
             if is_ready and (missed_rounds or alarm.tag not in panel.shelves):
-                panel.tracker.reset(alarm)
+                panel.tracker_of(name).reset(alarm)
                 panel.shelves.pop(alarm.tag, None)
 
     def _follow_loan(self, history: History, revision: int, borrowed: bool) -> None:

@@ -122,6 +122,10 @@ class Roster:
     def measures(self) -> NDArray[np.bool_]:
         return np.asarray(self.channel_of != RELAY)
 
+    def needs_readings(self, settings: SiteSettings) -> NDArray[np.bool_]:
+        """From a readings file. It may have those of fed channels, but only a backtest plays them."""
+        return np.array([*(not channel.fed for channel in settings.channels), False])[self.channel_of]
+
 
 def read_roster(sensors_path: Path, gateways_path: Path, settings: SiteSettings) -> Roster:
     channels, encoding = settings.channels, settings.readings.encoding

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from oddspan.readings.cells import Cells
 from oddspan.readings.roster import Roster
 from oddspan.settings.relays import RELAY
-from oddspan.settings.schema import SiteSettings
+from oddspan.settings.schema import SLOTS_PER_SECOND, SiteSettings
 
 LEAST_RECORDS: Final = 6
 """Fewer can be evenly spaced by chance."""
@@ -47,11 +47,13 @@ def _pace(gaps: NDArray[np.int64]) -> int:
 
 def unstated(paces_s: dict[int, float], roster: Roster, settings: SiteSettings) -> dict[str, float]:
     """What `due_seconds` lacks. A channel's name stands for all of its sensors."""
-    stated = settings.readings.due_seconds or {}
+    stated, fed_s = settings.readings.due_seconds or {}, settings.fed_round_slots / SLOTS_PER_SECOND
     alike: dict[tuple[int, float], list[str]] = defaultdict(list)
     for sensor, pace_s in paces_s.items():
         name, channel = roster.names[sensor], int(roster.channel_of[sensor])
-        if channel != RELAY and name not in stated and settings.channels[channel].name not in stated:
+        if channel == RELAY or (settings.channels[channel].fed and pace_s <= fed_s):
+            continue
+        if name not in stated and settings.channels[channel].name not in stated:
             alike[channel, pace_s].append(name)
     sizes, lacking = np.bincount(roster.channel_of[roster.measures]), {}
     for (channel, pace_s), names in alike.items():

@@ -212,7 +212,7 @@ class SpoolWriter:
         for name, number in source.strangers.items():
             rounds, rows = zip(*self._stranger_rounds[number], strict=True)
             values = [self._cells.values(each * self._sensors, self._sensors) for each in rounds]
-            if (np.isnan(values).all(0) & self._roster.measures).any():
+            if (np.isnan(values).all(0) & self._roster.needs_readings(self._settings)).any():
                 cure = f"correct it, or {how_to_add(self._stated, ignore=[name])}"
                 refusal = source.error(rows[-1], f"no revision has a sensor {shown(name)}; {cure}")
                 source.sensors.passed[name] = Passed([name], str(refusal))
@@ -287,7 +287,7 @@ class SpoolWriter:
                 f"{self._out_of_range:,} infinite or beyond 32 bits of steps or their channel's range, "
                 f"and so no reading; the first is {self._first_out_of_range}"
             )
-        if (unread := (self._counts == 0) & self._roster.measures).any():
+        if (unread := (self._counts == 0) & self._roster.needs_readings(self._settings)).any():
             notices.append(f"sensors with no reading in any round: {some(names, unread)}")
         return notices
 

@@ -141,9 +141,10 @@ class Case:
         """The first rise of its newest alarm."""
         return next(each for each in self.rises if each.alarm == self.latest.alarm)
 
-    def active_in(self, rounds: range) -> int:
+    def active_in(self, rounds: range, start_s: float) -> int:
         """How many of its alarms. The others were only acted on."""
-        return self.alarms - sum(e.change == "cleared" and e.round < rounds.start for e in self.events)
+        ends = (each for each in self.events if each.change == "cleared")
+        return self.alarms - sum(seconds(e.time) < start_s if e.fed else e.round < rounds.start for e in ends)
 
     @cached_property
     def actions(self) -> list[Event]:
@@ -182,12 +183,12 @@ def at_the_end(
     found: list[Case],
     now: Iterable[Alarm],
     listings: Listings,
-    last_heard: Round | None,
+    last_heard: Sequence[Round | None],
     roster: ReportRoster,
 ) -> list[Case]:
     """Tells the active ones how they stand at the period's end, and returns all with the gravest first.
 
-    There are alarms `now` only if the period reaches the present.
+    There are alarms `now` only if the period reaches the present. `last_heard` has the mesh's round first.
     """
     listed, beyond = {each.id: each for each in now if not each.cleared}, dict(listings.beyond)
     active = sorted((case for case in found if not case.cleared), key=lambda case: -case.since.number)
@@ -202,7 +203,7 @@ def at_the_end(
             beyond = _beyond_now(alarm, roster) | beyond if alarm else beyond
             _take_beyond(case, active, beyond, listings, roster)
         elif case.worst.kind != "drift":
-            case.wanting = _wanting(case.since, alarm, last_heard, roster)
+            case.wanting = _wanting(case.since, alarm, last_heard[case.since.fed], roster)
     return sorted(found, key=_gravity)
 
 
@@ -236,20 +237,24 @@ def _take_beyond(
     names.sort(key=lambda name: beyond[name].gravity, reverse=True)
     taken = {name: beyond.pop(name) for name in names}
     case.furthest = next(iter(taken.items()), None)
-    case.unread = sorted(name for name in own if not (listings.was_read(name) or name in taken))
     then = case.rises[-1].settings
+    case.unread = sorted(
+        name for name in own - taken.keys() if not listings.was_read(name, bool(then and then.fed))
+    )
     case.limits_revised = bool(then and roster.limits.get(then.name, then.limits) != then.limits)
     case.still_listed, shown = bool(names), names[:_NAMED]
     case.wanting = Group(len(names), shown, [roster.places[name] for name in shown if name in roster.places])
 
 
 def acted_s(event: Event, stop: int) -> float:
-    """The time of an action that came just before round `stop` was saved, and otherwise minus infinity.
+    """The time of an action or a fed round's event that came just before round `stop`, or minus infinity.
 
     Only these go by their times, as one in a standstill comes long after its round. All other events go by
     their rounds, since the log's times may have gone back.
     """
-    return seconds(event.time) if event.action and event.round >= stop - ACTING_ROUNDS else -inf
+    return (
+        seconds(event.time) if (event.action or event.fed) and event.round >= stop - ACTING_ROUNDS else -inf
+    )
 
 
 def _lies_in(event: Event, rounds: range, start_s: float) -> bool:
@@ -282,7 +287,7 @@ def _wanting(
     if rise.kind in ("low_battery", "stuck") or not (last_heard and roster.whole and rise.sensors.exact):
         return None
     places = roster.within(rise.sensors.ranges)
-    if last_heard.round >= rise.round:
+    if seconds(last_heard.time) >= seconds(rise.time) if rise.fed else last_heard.round >= rise.round:
         missing = {*last_heard.unreached, *last_heard.lost_relays}
         missing.update(last_heard.no_reading if rise.kind == "no_reading" else ())
         places = [place for place in places if place.name in missing]

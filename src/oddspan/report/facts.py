@@ -14,6 +14,7 @@ from oddspan.api.models import PLAYED_OUT, Event, Overview, Revision, Round
 from oddspan.api.periods import Rounds
 from oddspan.errors import UserError
 from oddspan.report.cases import ACTING_ROUNDS, Case, acted_s, at_the_end, cases
+from oddspan.report.fed import SideFacts, both_sides, fed_service
 from oddspan.report.listings import Listings
 from oddspan.report.losses import Losses
 from oddspan.report.service import Availability, Margins, RoundIntervals
@@ -38,8 +39,6 @@ class PeriodFacts:
     revisions: list[Revision]
     service: Availability
     losses: Losses
-    outage: str | None
-    """Why the station saves no rounds now."""
     lag_s: float
     """How slow the loggers' clocks are now."""
     events: list[Event]
@@ -49,6 +48,8 @@ class PeriodFacts:
     late: list[Round]
     raised_later: int
     """The alarms that its late verdicts raised after its end, and that are not closed."""
+    sides: list[SideFacts]
+    """The first has the `service` and the `losses`. A second is of the fed channels."""
 
     @property
     def rounds(self) -> range:
@@ -57,7 +58,11 @@ class PeriodFacts:
     @property
     def alarms(self) -> int:
         """How many were active at some time."""
-        return sum(case.active_in(self.rounds) for case in self.cases)
+        return sum(case.active_in(self.rounds, self.start_s) for case in self.cases)
+
+    @property
+    def start_s(self) -> float:
+        return min(side.service.start_s for side in self.sides)
 
     @cached_property
     def active(self) -> list[Case]:
@@ -106,20 +111,29 @@ def gather(results: Results, start: When | None, end: When | None) -> PeriodFact
     for each in results.fullest(range(max(rounds.start - slowest, 0), rounds.start)) if slowest else ():
         losses.recall(each, revisions[0].revision)
     read = results.outlined if len(selected) >= OUTLINED_ROUNDS else results.fullest
-    verdicts = listings.passing(read(selected), late)
+    verdicts = listings.passing(read(selected), [each for each in late if not each.fed])
     service = Availability.of(verdicts, losses, lambda own: _intervals(before, own, after, site), margins)
+    sides = [SideFacts(service, losses, present.reason if present else None)]
+    if site.fed_seconds:
+        lacked = Losses(every := results.revisions(), results.layout, fed=True)
+        own = fed_service(results.fullest_fed(start, end), late, site.fed_seconds, lacked, listings)
+        fed = SideFacts(own, lacked, present.feed_standstill if present else None)
+        sides = both_sides(sides[0], fed, revisions[0], every[-1] if is_latest else revisions[-1])
+        service = sides[0].service
     if service.end_s <= service.start_s:
         raise UserError(_NO_ROUND)
 
     earlier = results.events(range(rounds.stop), open_in=max(0, rounds.start - ACTING_ROUNDS))
     events = [each for each in earlier if until_s is None or acted_s(each, rounds.stop) <= until_s]
-    found = cases(events, rounds, selected, service.start_s)
+    found = cases(events, rounds, selected, min(side.service.start_s for side in sides))
     now = results.alarms() if found and is_latest else ()
     later, late_times = (
         [] if is_latest else [*results.alarms(range(rounds.stop, whole.stop))],
         {x.time for x in late},
     )
     drifts_s = [seconds(alarm.raised) for alarm in later if alarm.kind == "drift"]
+    heard = sides[0].losses.last_heard, sides[-1].losses.last_heard
+    fed_s = [seconds(alarm.raised) for alarm in later if alarm.fed and not alarm.late]
     return PeriodFacts(
         site=site,
         selected=selected,
@@ -130,14 +144,14 @@ def gather(results: Results, start: When | None, end: When | None) -> PeriodFact
         revisions=revisions,
         service=service,
         losses=losses,
-        outage=present.reason if present else None,
         lag_s=present.records_lag_s if present else 0,
         events=events,
-        cases=at_the_end(found, now, listings, losses.last_heard, losses.roster(last.revision)),
+        cases=at_the_end(found, now, listings, heard, losses.roster(last.revision)),
         exceedances=results.exceedances(start, end),
         late=late,
         raised_later=sum(alarm.late and alarm.raised in late_times for alarm in later)
-        + sum(service.start_s <= each < (until_s or service.end_s) for each in drifts_s),
+        + sum(service.start_s <= each < (until_s or service.end_s) for each in drifts_s + fed_s),
+        sides=sides,
     )
 
 

@@ -68,11 +68,11 @@ class Listings:
         """The sensors that no verdict since their latest listing has shown to be ordinary."""
         self.beyond: dict[str, Overshoot] = {}
         """Those that none has shown to be back within their limits."""
-        self._unread: set[str] | None = None
-        """Those that every exact verdict lacked, once there has been one."""
+        self._unread: dict[bool, set[str]] = {}
+        """Those that every exact verdict lacked, once there has been one, by whether a side is fed."""
 
-    def was_read(self, sensor: str) -> bool:
-        return self._unread is not None and sensor not in self._unread
+    def was_read(self, sensor: str, fed: bool) -> bool:
+        return fed in self._unread and sensor not in self._unread[fed]
 
     def passing(
         self, rounds: Iterable[Round | RoundsOutline], late: Iterable[Round]
@@ -107,11 +107,14 @@ class Listings:
 
     def _read_all_but(self, missing: set[str], verdict: Round) -> None:
         unjudged = {name for name, channel in verdict.channels.items() if channel.too_few}
-        self._unread = missing if self._unread is None else self._unread & missing
-        self.lasting = {
-            name for name in self.lasting if name in missing or self.latest[name].settings.name in unjudged
-        }
-        self.beyond = {name: own for name, own in self.beyond.items() if name in missing}
+        self._unread[verdict.fed] = self._unread.get(verdict.fed, missing) & missing
+
+        def is_lacking(name: str, channel: ChannelInfo) -> bool:
+            return name in missing or channel.fed != verdict.fed
+
+        channels = ((name, self.latest[name].settings) for name in self.lasting)
+        self.lasting = {name for name, own in channels if is_lacking(name, own) or own.name in unjudged}
+        self.beyond = {name: own for name, own in self.beyond.items() if is_lacking(name, own.settings)}
 
     def _take(self, verdict: Round) -> None:
         if verdict.status in ("complete", "partial"):

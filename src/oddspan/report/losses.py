@@ -46,27 +46,37 @@ class RoundLoss(NamedTuple):
 
 
 class ReportRoster:
-    def __init__(self, revision: Revision, layout: Layout | None) -> None:
+    """Of one side. The `places` and the `limits` are those of both."""
+
+    def __init__(self, revision: Revision, layout: Layout | None, fed: bool = False) -> None:
+        others = {each.name for each in revision.channels if each.fed != fed}
         own = layout or Layout([], [], [], [], [], [])
         places = map(Place, own.names, own.numbers, zip(own.x, own.y, own.z, strict=True))
         self.places = {place.name: place for place in places}
         self.channels = {
             name: revision.channels[at].name
             for name, at in zip(own.names, own.channel, strict=True)
-            if at != RELAY
+            if at != RELAY and revision.channels[at].name not in others
         }
         along = max(own.x, own.y, key=lambda axis: max(axis, default=0) - min(axis, default=0))
         ordered = (own.names[at] for at in np.argsort(along, kind="stable").tolist())
         self.ranks = {name: rank for rank, name in enumerate(filter(self.channels.__contains__, ordered))}
         """Along the structure."""
         self.sizes = Counter[str | None](self.channels.values())
-        self.sizes[_UNKNOWN] = revision.sensors - len(self.channels)
+        self.sizes[_UNKNOWN] = (
+            revision.sensors - len(self.channels) - sum(revision.channel_sensors[x] for x in others)
+        )
         self.whole = not self.sizes[_UNKNOWN]
         counts = revision.channel_sensors or (Counter(self.channels.values()) if self.whole else None)
-        self.criteria = criteria_in(revision, counts)
+        self.criteria = {
+            name: each for name, each in criteria_in(revision, counts).items() if name not in others
+        }
         self.limits = {each.name: each.limits for each in revision.channels}
         self.paces = {
-            place.name: pace for start, stop, pace in revision.slow for place in self.within([(start, stop)])
+            place.name: pace
+            for start, stop, pace in revision.slow
+            for place in self.within([(start, stop)])
+            if place.name in self.channels
         }
         """The rounds between due readings, of the sensors that are not due in every round."""
         self.blind_part: Callable[[tuple[str, ...]], frozenset[str]] = lru_cache(1)(self._blind_part)
@@ -121,10 +131,12 @@ class ReportRoster:
 class Losses:
     """It takes a period's rounds in order, and is then closed."""
 
-    def __init__(self, revisions: Iterable[Revision], layout: Callable[[int], Layout | None]) -> None:
+    def __init__(
+        self, revisions: Iterable[Revision], layout: Callable[[int], Layout | None], fed: bool = False
+    ) -> None:
         by_number = {each.revision: each for each in revisions}
         self.roster: Callable[[int], ReportRoster] = lru_cache(1)(
-            lambda n: ReportRoster(by_number[n], layout(n))
+            lambda n: ReportRoster(by_number[n], layout(n), fed)
         )
         self.criteria: dict[int, dict[str, Criteria]] = {}
         """By channel, of each revision that has had a round."""

@@ -4,6 +4,7 @@ from collections.abc import Callable
 from datetime import UTC, datetime
 from functools import lru_cache
 from heapq import nlargest
+from itertools import chain
 from math import floor
 from typing import Final, TypeVar
 
@@ -16,13 +17,14 @@ from oddspan.exceedances.rule import WIDE
 from oddspan.report.cases import Case, works_in
 from oddspan.report.drifts import drift_plot
 from oddspan.report.facts import gather
+from oddspan.report.fed import last_histograms
 from oddspan.report.late import late_runs
 from oddspan.report.listings import thresholds_beyond
 from oddspan.report.pasts import pasts
 from oddspan.report.sensitivity import sensitivities
 from oddspan.report.trends import trend_plot
 from oddspan.results import Results, When
-from oddspan.site.alarming import cannot_alarm_under
+from oddspan.site.alarming import Criteria, cannot_alarm_under
 
 T = TypeVar("T")
 
@@ -36,13 +38,20 @@ def report(results: Results, start: When | None = None, end: When | None = None)
     facts = gather(results, start, end)
     site, service, losses, in_force = facts.site, facts.service, facts.losses, facts.revisions[-1]
     roster = losses.roster(in_force.revision)
-    criteria = losses.criteria or {in_force.revision: roster.criteria}
+    criteria = dict[int, dict[str, Criteria]]()
+    for side in facts.sides:
+        for number, own in (
+            side.losses.criteria or {in_force.revision: side.losses.roster(in_force.revision).criteria}
+        ).items():
+            criteria[number] = criteria.get(number, {}) | own
     outliers = [case for case in facts.cases if case.worst.reading]
     limits = [case for case in facts.cases if case.worst.kind == "limit"]
     drifting = [case for case in facts.cases if case.worst.kind == "drift"]
     end_day = datetime.fromtimestamp(service.axis.time_s(service.end_s) - 1, UTC).date()
     values, usual_s = lru_cache(1)(lambda span: list(results.round_values(span))), service.last_interval_s
     histograms = results.histograms(range(max(facts.judged.start, in_force.round or 0), facts.judged.stop))
+    if facts.sides[1:]:
+        histograms = chain(histograms, last_histograms(results, facts.sides[1].losses.last_heard))
     late = late_runs(facts.late)
     return _template().render(
         facts=facts,
@@ -52,9 +61,8 @@ def report(results: Results, start: When | None = None, end: When | None = None)
         places=lambda names: [roster.places[name] for name in names if name in roster.places],
         cannot_alarm=cannot_alarm_under({number: list(own.values()) for number, own in criteria.items()}),
         sizes_unknown=any(each.sensors is None for own in criteria.values() for each in own.values()),
-        slices=service.slices(_SLICES),
-        times=service.axis.ticks(service.start_s, service.end_s),
-        gaps=_kept(service.gaps, lambda gap: gap.end_s - gap.start_s),
+        slices=_SLICES,
+        longest=lambda gaps: _kept(gaps, lambda gap: gap.end_s - gap.start_s),
         exceedances=_kept(facts.exceedances, _overshoot),
         late=late,
         late_shown=_kept(late, lambda run: bool(run.flagged)),

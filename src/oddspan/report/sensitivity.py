@@ -35,7 +35,7 @@ def sensitivities(revision: Revision, rounds: Iterable[Histograms]) -> list[Sens
         _of(
             channel,
             revision.value_ranges[channel.name] or (-np.inf, np.inf),
-            [buckets for each in exact if (buckets := each[channel.name].buckets)],
+            [buckets for each in exact if channel.name in each and (buckets := each[channel.name].buckets)],
         )
         if channel.name in revision.value_ranges
         else Sensitivity(channel, False)

@@ -8,7 +8,7 @@ Starts and ends are places on an `Axis`, as a log's times can go back.
 
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import chain, groupby, pairwise
 from typing import Literal, NamedTuple
 
@@ -154,6 +154,33 @@ class Availability:
             np.concatenate([[start_s], np.column_stack([starts_s, ends_s]).ravel(), [end_s]]),
             totals_s.repeat(2, axis=0).T,
         )
+
+    @classmethod
+    def without_rounds(cls, other: "Availability") -> "Availability":
+        """For a side that stood still for all of the other's time."""
+        gap, edges_s = (
+            ServiceGap(other.start_s, other.end_s, range(0), "standstill", []),
+            other._edges_s[[0, -1]],
+        )
+        bare = replace(other, statuses=Counter(), gaps=[gap], thinnest=None, last_exact=None)
+        return replace(bare, _edges_s=edges_s, _totals_s=np.zeros((2, 2)))
+
+    def beside(self, other: "Availability", from_start: bool = True, to_end: bool = True) -> "Availability":
+        """Over the other side's time too, in which this one stood still. A round's length is no gap."""
+        early_s = (self.start_s - other.start_s) * from_start
+        late_s = (other.axis.time_s(other.end_s, end=True) - self.axis.time_s(self.end_s, end=True)) * to_end
+        slack_s = STANDSTILL * (self.last_interval_s + other.last_interval_s)
+        start_s, end_s = (
+            self.start_s - early_s * (early_s > slack_s),
+            self.end_s + late_s * (late_s > slack_s),
+        )
+        before, after = (
+            [ServiceGap(*span, range(0), "standstill", [])] * (span[0] < span[1])
+            for span in ((start_s, self.start_s), (self.end_s, end_s))
+        )
+        edges_s = np.concatenate([[start_s], self._edges_s, [end_s]])
+        wider = replace(self, start_s=start_s, end_s=end_s, gaps=[*before, *self.gaps, *after])
+        return replace(wider, _edges_s=edges_s, _totals_s=np.pad(self._totals_s, ((0, 0), (1, 1)), "edge"))
 
     @property
     def outages(self) -> int:

@@ -40,7 +40,10 @@ def trend_plot(
     span = sampled(range(max(first - margin, rounds.start), min(stop + margin, rounds.stop)), _POINTS)
     if not span:
         return None
-    names, samples = [*latest.sensors.names, *latest.neighbours], values(span)
+    names = [*latest.sensors.names, *latest.neighbours]
+    others = {channel.name for each in revisions for channel in each.channels if channel.fed != latest.fed}
+    if not (samples := [each for each in values(span) if not others or each.channels.keys() - others]):
+        return None
     # Late readings can give one round any number of times, as those from before the log's first round do.
     samples = sorted(samples, key=lambda each: (each.round, seconds(each.time)))[
         :: len(samples) // _POINTS or 1

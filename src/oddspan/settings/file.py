@@ -166,7 +166,7 @@ def parse_settings(text: str, path: Path, name: str | None = None) -> SiteSettin
         raise UserError(f"{path} has {len(channels):,} channels; the limit is {limits.MAX_CHANNELS}")
     radio = _Section(f"{path}: [radio]", top.values.get("radio", {}), "range_m loss burst_slots drift_ppm")
     drift_ppm = radio.number("drift_ppm", 0, 1000)
-    return SiteSettings(
+    settings = SiteSettings(
         name=top.text("name", name or path.resolve().parent.name),
         round_slots=int(seconds * SLOTS_PER_SECOND),
         channels=[_channel(path, name, table) for name, table in channels.items()],
@@ -184,6 +184,19 @@ def parse_settings(text: str, path: Path, name: str | None = None) -> SiteSettin
         learning=_learning(path, top.values["learning"], channels) if "learning" in top.values else None,
         sources=_sources(path, top.values.get("sources", {})),
     )
+    _require_two_sides(path, settings)
+    return settings
+
+
+def _require_two_sides(path: Path, settings: SiteSettings) -> None:
+    if all(channel.fed for channel in settings.channels):
+        raise UserError(f"{path}: `fed` is for channels beside a mesh; if loggers read them all, take it out")
+    if settings.has_fed_channels and settings.bridge:
+        raise UserError(f"{path}: a fed channel needs a sensors.csv in place of [bridge]")
+    if settings.feed.round_seconds and not settings.has_fed_channels:
+        raise UserError(
+            f"{path}: [feed] round_seconds is for channels with fed = true; set the site's own in its place"
+        )
 
 
 def _channel(path: Path, name: str, table: Any) -> Channel:
@@ -192,7 +205,7 @@ def _channel(path: Path, name: str, table: Any) -> Channel:
             f"{path}: the channel name {name!r} must be 1 to {limits.MAX_NAME_CHARS} printable characters, "
             "with no space at either end"
         )
-    keys = f"unit resolution k threshold top sample_uc range drift drift_days {' '.join(LIMIT_NAMES)}"
+    keys = f"unit resolution k threshold top sample_uc range drift drift_days fed {' '.join(LIMIT_NAMES)}"
     section = _Section(f"{path}: [channels.{name}]", table, keys)
     section.require("resolution")
     resolution, k = section.exact("resolution", 1e-30, 1e30), section.whole("k", 1, limits.MAX_K)
@@ -212,6 +225,7 @@ def _channel(path: Path, name: str, table: Any) -> Channel:
         limits=fixed,
         range=_range(section),
         drift=drift,
+        fed=section.flag("fed"),
     )
 
 
@@ -272,8 +286,15 @@ def _alarms(path: Path, table: Any) -> AlarmSettings:
 
 
 def _feed(path: Path, table: Any) -> FeedSettings:
-    section = _Section(f"{path}: [feed]", table, "late_seconds save_values carry_seconds")
-    own = FeedSettings(section.number("late_seconds", 0, 10**6), section.flag("save_values", True))
+    section = _Section(f"{path}: [feed]", table, "late_seconds save_values carry_seconds round_seconds")
+    seconds = section.exact("round_seconds", limits.MIN_ROUND_SECONDS, limits.MAX_WIRED_ROUND_SECONDS)
+    if seconds and (seconds * SLOTS_PER_SECOND).denominator != 1:
+        raise UserError(f"{section.where} round_seconds must be a whole number of 10 ms slots")
+    own = FeedSettings(
+        section.number("late_seconds", 0, 10**6),
+        section.flag("save_values", True),
+        round_seconds=float(seconds) if seconds else None,
+    )
     carry_seconds = section.number("carry_seconds", 0, 10**6)
     return own if carry_seconds is None else structs.replace(own, carry_seconds=carry_seconds)
 

@@ -61,6 +61,8 @@ class Channel:
     range: tuple[float, float] | None = None
     """What its sensors can measure, before the baseline is subtracted. A value outside it is no reading."""
     drift: DriftSettings | None = None
+    fed: bool = False
+    """A feed reads its sensors, while the site's rounds are those of a mesh."""
 
     @property
     def has_query(self) -> bool:
@@ -135,6 +137,8 @@ class FeedSettings(Struct, frozen=True):
     """Otherwise a round keeps only the values of listed and watched sensors, as on a mesh."""
     carry_seconds: float = 3600
     """For so long a sensor's last reading stands in for a missing one, as a peer of the others."""
+    round_seconds: float | None = None
+    """Of the fed channels beside a mesh, if it is not the site's."""
 
 
 class Learning(Struct, frozen=True):
@@ -240,6 +244,14 @@ class SiteSettings:
     feed: FeedSettings
     learning: Learning | None = None
     sources: tuple[Declaration, ...] = ()
+
+    @property
+    def has_fed_channels(self) -> bool:
+        return any(channel.fed for channel in self.channels)
+
+    @property
+    def fed_round_slots(self) -> int:
+        return round((self.feed.round_seconds or 0) * SLOTS_PER_SECOND) or self.round_slots
 
 
 def usual_k(readings: int) -> int:

@@ -163,7 +163,7 @@ def metered_rounds(history: History, whole: MeterTotals) -> NDArray[np.int64]:
     rounds = np.zeros(len(whole.sensors), np.int64)
     for site, count in zip(history.sites, np.diff(starts).tolist(), strict=True):
         there = whole.sensors < site.sensors
-        rounds[there] += count * site.in_use(whole.sensors[there])
+        rounds[there] += count * site.side().in_use(whole.sensors[there])
     return rounds
 
 

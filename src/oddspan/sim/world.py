@@ -61,8 +61,8 @@ def build_world(
         temperatures=temperatures,
         resolutions=site.resolutions(nodes.clip(max=site.sensors - 1)),
         manner=site.gauges.manner if site.gauges else "",
-        retired=frozenset(addresses[~site.in_use(nodes)].tolist()),
-        medians=SiteMedians(site, medians) if medians else None,
+        retired=frozenset(addresses[~site.side().in_use(nodes)].tolist()),
+        medians=SiteMedians(site.side(), medians) if medians else None,
     )
 
 

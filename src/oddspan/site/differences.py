@@ -105,6 +105,7 @@ def _as_written(channel: Channel) -> dict[str, object]:
     del fields["name"], fields["threshold_steps"], fields["limits"], fields["drift"]
     if drift := channel.drift:
         fields.update(drift=drift.as_written, drift_days=drift.days)
+    fields["fed"] = "true" if channel.fed else None
     fields.update({limit.name: channel.in_units(limit.steps) for limit in channel.limits})
     return fields | {"threshold": None if steps is None else channel.in_units(steps)}
 

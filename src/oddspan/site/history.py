@@ -4,6 +4,7 @@ import hashlib
 from collections.abc import Iterator
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import cached_property
 from itertools import pairwise
 from typing import Final, Self
 
@@ -120,6 +121,11 @@ class History:
             for site, (start, stop) in zip(self.sites, pairwise([*starts, rounds.stop]), strict=True)
         ]
 
+    @cached_property
+    def of_feed(self) -> Self:
+        """As a feed beside the mesh sees it."""
+        return type(self)(self.local, self.revisions, (*(x.side(True) for x in self.sites),), self.digests)
+
     def first(self, count: int) -> Self:
         return type(self)(self.local, self.revisions[:count], self.sites[:count], self.digests[:count])
 
@@ -161,6 +167,12 @@ class History:
             raise UserError(
                 f"round_seconds cannot change from {self.site.round_seconds} to {site.round_seconds}:"
                 " a log's rounds all have one length, so that needs a new data folder"
+            )
+        if site.has_sides and self.site.has_sides and site.fed_round_slots != self.site.fed_round_slots:
+            was_s, now_s = (each.side(True).round_seconds for each in (self.site, site))
+            raise UserError(
+                f"[feed] round_seconds cannot change from {was_s} to {now_s}:"
+                " the feed's rounds all have one length, so that needs a new data folder"
             )
 
     def require_sound_k(self) -> None:
@@ -296,7 +308,11 @@ def _require_live_interval(site: Site, before: Site) -> None:
 def _require_temperatures(site: Site, before: Site) -> None:
     """What was so `before` may stay, as in `_require_sound_k`."""
     lacking = (site.has_file and not site.thermometers) or site.in_log.lacks_temperatures
-    if lacking and "compensated" in {*site.values_are} - {*before.values_are}:
+    now, was = (
+        {are for are, x in zip(each.values_are, each.channels, strict=True) if not x.fed}
+        for each in (site, before)
+    )
+    if lacking and "compensated" in now - was:
         raise UserError(f"{NO_FILE}; a cluster finds that file only as it starts")
 
 

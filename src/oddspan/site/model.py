@@ -13,7 +13,7 @@ from dataclasses import dataclass, field
 from datetime import datetime
 from functools import cached_property
 from pathlib import Path
-from typing import TYPE_CHECKING, Final, Literal, NamedTuple
+from typing import TYPE_CHECKING, Any, Final, Literal, NamedTuple, cast
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -41,6 +41,7 @@ SPARE_HOPS: Final = 6
 """A revision may make a mesh so much deeper than it was timed for. Its hops then get shorter."""
 RETRIED_HOPS: Final = 3
 """Beyond a roomy mesh's depth, timing allows for a path whose hops each count as so many."""
+EITHER: Final = "A channel is either fed or on the mesh, as a mesh's round cannot wait for a logger's records"
 
 Action = Literal[
     "sensor_off",
@@ -113,6 +114,7 @@ class Site(ABC):
     """The folder's readings file, if it has one."""
     thermometers: "Thermometers | None" = None
     """The temperatures file beside it."""
+    is_fed_side = False
 
     def __init__(self, folder: Path, settings: SiteSettings, paths: dict[str, Path]) -> None:
         self.folder, self.settings, self.paths = folder, settings, paths
@@ -122,8 +124,11 @@ class Site(ABC):
         self.lane_count = len(self.lanes)
         self.name = settings.name
         self.round_slots = settings.round_slots
-        seconds = settings.round_slots / SLOTS_PER_SECOND
-        self.round_seconds: float = int(seconds) if seconds.is_integer() else seconds
+        self.round_seconds = _seconds(settings.round_slots)
+        self.has_sides = settings.has_fed_channels
+        """This revision or an earlier one has fed channels beside the mesh's."""
+        self.fed_round_slots = settings.fed_round_slots
+        """By the last revision that has had any."""
         self.channels = settings.channels
         self.alarms = settings.alarms
         self.burst_slots = settings.radio.burst_slots
@@ -176,6 +181,33 @@ class Site(ABC):
 
     def measures(self, nodes: ArrayLike) -> NDArray[np.bool_]:
         return within(np.ravel(self.measuring), nodes)
+
+    @cached_property
+    def fed(self) -> list[tuple[int, int]]:
+        """The ranges of the roster that a feed reads beside the mesh."""
+        if not self.settings.has_fed_channels:
+            return []
+        is_fed = np.array([*(channel.fed for channel in self.channels), False])[self.channel_of]
+        return ranges_of(is_fed & self.in_use(np.arange(self.sensors)))
+
+    def is_fed(self, nodes: ArrayLike) -> NDArray[np.bool_]:
+        return within(np.ravel(self.fed), nodes)
+
+    @property
+    def with_both_sides(self) -> "Site":
+        return self
+
+    def side(self, fed: bool = False) -> "Site":
+        """That of the fed channels, or else that of the log's rounds. Most sites have only the latter."""
+        return self._sides[fed] if fed or self.has_sides else self
+
+    @property
+    def sides(self) -> list["Site"]:
+        return self._sides if self.has_sides else [self]
+
+    @cached_property
+    def _sides(self) -> list["Site"]:
+        return [cast(Site, SiteSide(self, fed)) for fed in (False, True)]
 
     @cached_property
     def rows(self) -> list[int]:
@@ -548,6 +580,7 @@ class Site(ABC):
                 each.threshold_steps,
                 each.top,
                 *map(tuple, each.limits),
+                *["fed"] * each.fed,
             )
             for each in self.channels
         ]
@@ -639,3 +672,58 @@ class Site(ABC):
             nodes = np.concatenate([nodes, frontier])
             wanted -= len(frontier)
         return np.sort(nodes)
+
+
+class SiteSide:
+    """One side of a site that has a feed beside its mesh: the site as if the other's sensors were retired.
+
+    So whatever judges, counts or alarms for a whole site does so for a side, with the same sensor numbers.
+    It stands in for a `Site`, and asks the whole one for the rest. See journal/two-sides.md.
+    """
+
+    def __init__(self, whole: Site, fed: bool) -> None:
+        self.whole, self.is_fed_side = whole, fed
+        if fed:
+            self.round_slots = whole.fed_round_slots
+            self.round_seconds = self.interval_s = _seconds(self.round_slots)
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self.whole, name)
+
+    @property
+    def previous(self) -> Site | None:
+        return self.whole.previous and self.whole.previous.side(self.is_fed_side)
+
+    def revisions_after(self, revision: int) -> list[Site]:
+        return [each.side(self.is_fed_side) for each in self.whole.revisions_after(revision)]
+
+    def in_use(self, nodes: ArrayLike) -> NDArray[np.bool_]:
+        return np.asarray(self.whole.in_use(nodes) & (self.whole.is_fed(nodes) == self.is_fed_side))
+
+    def measures(self, nodes: ArrayLike) -> NDArray[np.bool_]:
+        return np.asarray(self.whole.measures(nodes) & (self.whole.is_fed(nodes) == self.is_fed_side))
+
+    @cached_property
+    def roster(self) -> list[tuple[int, int]]:
+        return ranges_of(self.in_use(np.arange(self.whole.sensors)))
+
+    @cached_property
+    def measuring(self) -> list[tuple[int, int]]:
+        return ranges_of(self.measures(np.arange(self.whole.sensors)))
+
+    @property
+    def relays(self) -> list[tuple[int, int]]:
+        return [] if self.is_fed_side else self.whole.relays
+
+
+def on_the_mesh(site: Site, sensor: int) -> str:
+    """Why a feed may not read it."""
+    return (
+        f"{site.names[sensor]}, whose channel {site.channel_names([sensor])[0]} is on the mesh. {EITHER};"
+        " put the loggers' sensors in channels with fed = true"
+    )
+
+
+def _seconds(slots: int) -> float:
+    seconds = slots / SLOTS_PER_SECOND
+    return int(seconds) if seconds.is_integer() else seconds

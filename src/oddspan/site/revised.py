@@ -122,6 +122,8 @@ class RevisedSite(Site):
         self._restated: frozenset[str] = earlier._restated if earlier else frozenset()
         """The settings of `[readings]` that any revision up to this one has changed."""
         if previous:
+            if not self.has_sides:
+                self.has_sides, self.fed_round_slots = previous.has_sides, previous.fed_round_slots
             was, now = (structs.asdict(site.settings.readings) for site in (previous, self))
             self._restated |= {name for name in now if now[name] != was[name]}
             self.lanes = _lanes(previous, [channel.name for channel in self.channels])
@@ -295,7 +297,7 @@ class RevisedSite(Site):
             if settings.bridge:
                 return [*found, sample_uc, site.lanes]
             sensors = nodes[: site.sensors]
-            tables = site.in_use(nodes), site.sample_uc(sensors), site.batteries(sensors)
+            tables = site.side().in_use(nodes), site.sample_uc(sensors), site.batteries(sensors)
             return found + [
                 each.tobytes() for each in (*tables, site.positions(nodes[: 0 if found[2] else None]))
             ]
@@ -315,9 +317,9 @@ class RevisedSite(Site):
             return frozenset()
         nodes, numbers = np.arange(len(self.names)), self.numbers_of(old)
         if self.timed is self:
-            return frozenset(self.addresses(nodes[self.in_use(nodes)]).tolist())
+            return frozenset(self.addresses(nodes[self.side().in_use(nodes)]).tolist())
         stays = np.zeros(len(nodes), bool)
-        stays[numbers] = old.in_use(np.arange(len(numbers))) & self.in_use(numbers)
+        stays[numbers] = old.side().in_use(np.arange(len(numbers))) & self.side().in_use(numbers)
         before, after = old.links(np.arange(len(numbers))), self.links(nodes)
         before = before._replace(a=numbers[before.a], b=numbers[before.b])
         before = before.where(stays[before.a] & stays[before.b])
@@ -327,7 +329,7 @@ class RevisedSite(Site):
         )
         stranded = np.zeros(len(nodes), bool)
         stranded[: old.sensors] = (old.home < 0) & (self.home[: old.sensors] >= 0)
-        fresh = self.in_use(nodes) & (~stays | ((2 * keeps < had) & (has > keeps)) | stranded)
+        fresh = self.side().in_use(nodes) & (~stays | ((2 * keeps < had) & (has > keeps)) | stranded)
         return frozenset(self.addresses(nodes[fresh]).tolist())
 
     @cached_property
@@ -506,7 +508,7 @@ def _listed_of(site: Site) -> Site:
 def _basis(site: Site) -> list[object]:
     """All that its roster, its survey and its sensors' flash follow from."""
     settings, tables = site.settings, site.files.packed | {"site.toml": b""}
-    channels = [(channel.name, channel.resolution, channel.sample_uc) for channel in site.channels]
+    channels = [(each.name, each.resolution, each.sample_uc, each.fed) for each in site.channels]
     return [
         tables,
         channels,

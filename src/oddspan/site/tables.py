@@ -26,7 +26,7 @@ from oddspan.site import graph
 from oddspan.site.due import unknown_names
 from oddspan.site.events import event_notices, read_events
 from oddspan.site.links import Links, hop_bytes
-from oddspan.site.model import FaultEvent, Site
+from oddspan.site.model import EITHER, FaultEvent, Site, on_the_mesh
 
 _LISTED_IN: Final = "sensors.csv or gateways.csv"
 _DAY_S: Final = 86_400
@@ -73,7 +73,7 @@ class TableSite(Site):
     def _mesh(self, *arrays: str) -> list[NDArray[Any]]:
         paths = self.files.held() if "files" in vars(self) else self.paths
         tables = [paths[name] for name in ("sensors.csv", "gateways.csv", "links.csv") if name in paths]
-        inputs = self._radio, self._encoding, self.sensors, self._roster_digest
+        inputs = self._radio, self._encoding, self.sensors, self._roster_digest, self.fed
         with (
             cached(tables, inputs, partial(self._write_mesh, paths), BytesIO) as file,
             np.load(file) as stored,
@@ -95,8 +95,26 @@ class TableSite(Site):
             links = graph.wires(self._roster.positions, self.sensors)
         else:
             links = graph.links_in_range(paths["site.toml"], self._roster.positions, self._radio)
+        is_fed = self.is_fed(links.a) | self.is_fed(links.b)
+        if "links.csv" in paths and is_fed.any():
+            ends = np.append(links.a, links.b)
+            raise UserError(f"{paths['links.csv']} has a link of {self._fed_one(ends[self.is_fed(ends)][0])}")
+        links = links.where(~is_fed)
         home, raw_bytes = graph.cheapest_paths(links, self.sensors, self.gateways)
         np.savez(file, **links._asdict(), home=home, raw_bytes=raw_bytes, notices=notices, doubts=doubts)
+
+    def _fed_one(self, sensor: int) -> str:
+        return (
+            f"{self.names[sensor]}, whose channel {self.channels[self.channel_of[sensor]].name} is fed."
+            f" {EITHER}; take the link out, or put the sensor in a channel of the mesh"
+        )
+
+    def _require_fed_sources(self) -> None:
+        """Beside a mesh, no source may give a reading of a sensor that is on it."""
+        for source in self.settings.sources if self.settings.has_fed_channels else ():
+            sensors = self.named([*source.sensors.values()])
+            for sensor in sensors[self.side().measures(sensors)][:1]:
+                raise UserError(f"site.toml: [sources.{source.name}] reads {on_the_mesh(self, sensor)}")
 
     @cached_property
     def _links(self) -> Links:
@@ -228,6 +246,7 @@ class TableSite(Site):
 
     def check(self) -> list[str]:
         self._require_learners()
+        self._require_fed_sources()
         of_events, doubts = event_notices(path, self) if (path := self.paths.get("events.csv")) else ([], [])
         doubts = [*self._roster.doubts, *self._mesh("doubts")[0].tolist(), *doubts, *self._round_doubts()]
         doubts += self._unit_doubts()
@@ -247,7 +266,7 @@ class TableSite(Site):
             # Beside a log, only that knows how far from a lone record its temperatures may lie.
             rounds = self._contents.paced(_DAY_S) if self._lenient else self._contents
             return self.thermometers.check(self.gauges, rounds, self._copy, self._passes_over)
-        if self.recording and self._roster.per_kelvin.any():
+        if self.recording and self._roster.per_kelvin[self._roster.needs_readings(self.settings)].any():
             raise UserError(f"{self.folder}: {NO_FILE}")
         return []
 
@@ -282,8 +301,8 @@ class TableSite(Site):
 
     def _mesh_notices(self) -> list[str]:
         notices = [f"{self.paths.get('links.csv', 'links.csv')}: {each}" for each in self._mesh("notices")[0]]
-        if (self.home < 0).any():
-            notices.append(f"sensors with no path to a gateway: {some(self.names, self.home < 0)}")
+        if (stranded := (self.home < 0) & ~self.is_fed(np.arange(self.sensors))).any():
+            notices.append(f"sensors with no path to a gateway: {some(self.names, stranded)}")
         hops = round(self.raw_bytes(np.arange(self.sensors)).max() / float(hop_bytes(np.array(0.0))))
         depth = f"the furthest sensor is {hops} hops out, retries included"
         if hops > limits.ROOMY_HOPS:

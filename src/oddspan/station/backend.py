@@ -17,6 +17,7 @@ from oddspan.api.downloads import download_of, note_of
 from oddspan.api.holdings import Holding
 from oddspan.api.models import Part, Status
 from oddspan.api.revocations import Revocations
+from oddspan.api.times import iso
 from oddspan.log.decision import Decision, time_of
 from oddspan.log.membership import Membership
 from oddspan.log.notes import OPENING
@@ -149,6 +150,9 @@ class StationBackend:
             pending=self._pending_count,
             notes=status.notes,
             late=status.late,
+            fed=status.fed,
+            last_fed=iso(status.last_fed.time_ms) if status.last_fed else None,
+            feed_standstill=self._port_thread.port_server.feed_standstill,
             awaiting=status.awaiting,
             reason=hung or status.reason or standstill,
             warning="; ".join(filter(None, (self._pair.revisions.warning, of_feed, *troubles))) or None,
@@ -208,6 +212,9 @@ class StationBackend:
 
     def late(self, first: int, limit: int) -> Sequence[Note]:
         return self._replica_node.reader.late(first, limit)
+
+    def fed(self, after: str, limit: int) -> Sequence[Note]:
+        return self._replica_node.reader.fed(after, limit)
 
     def borrowed(self, seal: bytes) -> History | None:
         return self._port_thread.port_server.config.borrowed.get(seal)

@@ -123,7 +123,8 @@ class ConfigSync:
             refused(decision.round, LACKS_REVISION, 0, len(site.channels), decision.decided_slot).like(
                 decision
             ),
-            unreached=site.roster,
+            unreached=site.side(decision.fed).roster,
+            time_ms=decision.time_ms if decision.fed else None,
             revision=site.revision,
             withheld=Withheld(self._seal[1], body),
             after=decision.after,

@@ -161,7 +161,7 @@ class Placer:
                 self._followed = status.rounds if self._held else -1, status.notes
         leads = status.leader == status.name and bool(status.pair) and self._followed[1] == status.notes
         settled = status.saving and status.duty is not None and status.duty.next_round <= status.rounds
-        vacant = leads and settled and not status.pending and not self._playing
+        vacant = leads and settled and status.pending == status.pending_fed and not self._playing
         self._end = structs.replace(self._end, leads=leads, vacant=vacant)
         if (before.placings, before.placing) != (self._end.placings, self._end.placing):
             self._choose()

@@ -11,18 +11,23 @@ from typing import Final
 from oddspan.api.backend import Wanted
 from oddspan.errors import DecodeError
 from oddspan.log.database import StoreError
-from oddspan.log.decision import Decision
-from oddspan.log.late import LATE, late_id, verdict_of
+from oddspan.log.decision import Decision, is_fed
+from oddspan.log.late import FED, LATE, encoded_verdict, fed_id, late_id, verdict_of
 from oddspan.log.reader import StoreReader
 from oddspan.log.record import Note
 from oddspan.log.status import ReplicaStatus
 from oddspan.protocol.fed import Fed, LogEntry, LogPage, Recalled, Receipt
+from oddspan.protocol.names import FIRST_CLOCK, RoundName
 from oddspan.station.config_sync import ConfigSync
 
 PAGE_ENTRIES: Final = 512
 PAGE_RANGES: Final = 50_000
 RECALLED_ROUNDS: Final = 64
 RECALLED_BYTES: Final = 1 << 18
+SOUGHT_LATE: Final = 64
+"""The feed's last late verdict is sought among so many, as the others are the mesh's."""
+_OTHERS: Final = LogEntry(RoundName(FIRST_CLOCK, 0), None, 0, None)
+"""It holds the place of a late verdict of the mesh."""
 
 
 def entry_of(decision: Decision, digest: bytes = b"") -> LogEntry:
@@ -53,7 +58,10 @@ def _late_verdicts(reader: StoreReader, digests: list[bytes]) -> Iterator[tuple[
 
 
 class Intake:
-    def __init__(self, config: ConfigSync) -> None:
+    """If the feed is `beside` a mesh, its rounds are notes, and it is told nothing of the mesh's verdicts."""
+
+    def __init__(self, config: ConfigSync, beside: bool = False) -> None:
+        self._beside, self._fed_notes = beside, list[int]()
         self.fed: Fed | None = None
         """The last report, while a feed is connected. Any thread may read it."""
         self.receipt: Receipt | None = None
@@ -81,6 +89,8 @@ class Intake:
                 return
             if len(decision.channels) != len(history.sites[decision.revision].channels):
                 raise DecodeError("a verdict on other channels than its revision has")
+            if decision.fed != self._beside:
+                raise DecodeError("a verdict of the other side; the cluster files differ in `feed`")
             self._taken.append((self._config.vouched(decision), fed.last_loss))
             self._wanted += 1
 
@@ -106,19 +116,36 @@ class Intake:
         """Once for each connection and each duty, as it takes a look at every late verdict's id."""
         if self.fed and self._sought != (key := (self.fed.start, status.duty and status.duty.term)):
             self._sought, self._last_late = key, b""
-            for note in reader.late(max(status.late - 1, 0), 1):
-                self._last_late = _digest_of(note)
+            sought = SOUGHT_LATE if self._beside else 1
+            for note in reader.late(max(status.late - sought, 0), sought):
+                self._last_late = _digest_of(note) if self._is_own(note) else self._last_late
+
+    def _is_own(self, late: Note) -> bool:
+        return is_fed(encoded_verdict(late)) == self._beside
+
+    def _rounds(self, reader: StoreReader, first: int) -> list[bytes]:
+        """A page of the feed's own."""
+        if not self._beside:
+            return [each.body for each in reader.rounds(first, PAGE_ENTRIES)]
+        if not 0 < first < len(self._fed_notes):
+            self._fed_notes = sorted(reader.notes_named(FED))
+        return [*map(encoded_verdict, reader.numbered(self._fed_notes[first : first + PAGE_ENTRIES]))]
+
+    def _rounds_from(self, reader: StoreReader, saved: int, asked_ms: int) -> list[bytes]:
+        if self._beside:
+            return [*map(encoded_verdict, reader.fed(fed_id(asked_ms), RECALLED_ROUNDS))]
+
+        def time_ms(number: int) -> int:
+            return next((each or 0 for _, each in reader.unchecked_times(range(number, number + 1))), 0)
+
+        first = bisect_left(range(saved), asked_ms, key=time_ms)
+        return [each.body for each in reader.rounds(first, RECALLED_ROUNDS)]
 
     def _recall(self, reader: StoreReader, status: ReplicaStatus) -> None:
         if self.fed is None or (asked_ms := self.fed.recalls) is None:
             self._recalled = self._recalls = None
         elif (recalls := (asked_ms, self.fed.recalls_late)) != self._recalls:
-
-            def time_ms(number: int) -> int:
-                return next((each or 0 for _, each in reader.unchecked_times(range(number, number + 1))), 0)
-
-            first = bisect_left(range(status.rounds), asked_ms, key=time_ms)
-            bodies = [each.body for each in reader.rounds(first, RECALLED_ROUNDS)]
+            bodies = self._rounds_from(reader, status.rounds, asked_ms)
             count = bisect_left([*accumulate(map(len, bodies))], RECALLED_BYTES) + 1
             late = list(_late_verdicts(reader, self.fed.recalls_late))
             self._recalled, self._recalls = Recalled(asked_ms, bodies[:count], late), recalls
@@ -130,10 +157,12 @@ class Intake:
             return
         self._page = None
         leads = status.leader == status.name and status.pair and status.serving
-        if asked and leads and not (status.pending or self._offered or self._taken):
-            rounds = (Decision.decode(each.body, False) for each in reader.rounds(asked[0], PAGE_ENTRIES))
+        pending = status.pending_fed if self._beside else status.pending
+        if asked and leads and not (pending or self._offered or self._taken):
+            rounds = (Decision.decode(body, False) for body in self._rounds(reader, asked[0]))
             late = (
-                entry_of(verdict_of(each), _digest_of(each)) for each in reader.late(asked[1], PAGE_ENTRIES)
+                entry_of(verdict_of(each), _digest_of(each)) if self._is_own(each) else _OTHERS
+                for each in reader.late(asked[1], PAGE_ENTRIES)
             )
             self._page = LogPage(asked, status.last_loss, _bounded(map(entry_of, rounds)), _bounded(late))
 

@@ -42,6 +42,7 @@ class LogView(NamedTuple):
     """By this station's clock."""
     start_ms: int = 0
     """When the log was made."""
+    last_fed: Saved | None = None
 
 
 class Arrival(NamedTuple):

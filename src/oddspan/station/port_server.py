@@ -15,9 +15,16 @@ from oddspan.api.holdings import Holding
 from oddspan.errors import DecodeError
 from oddspan.log.decision import Decision
 from oddspan.log.membership import SEATS
-from oddspan.net.config import Cluster
+from oddspan.net.config import FEED_PEER, Cluster
 from oddspan.protocol.hostlink import HostToStation, StationToHost
-from oddspan.protocol.messages import LEAD_ROUNDS, REPORT_S, GatewayToStation, StationToGateway, Words
+from oddspan.protocol.messages import (
+    LAST_RESORT,
+    LEAD_ROUNDS,
+    REPORT_S,
+    GatewayToStation,
+    StationToGateway,
+    Words,
+)
 from oddspan.settings.limits import MAX_ROUNDS
 from oddspan.site.history import History
 from oddspan.site.model import Site
@@ -59,7 +66,7 @@ class PortServer:
         self.peers = Peers(cluster, history.site, station)
         self.config = ConfigSync(history, self.peers, conductor)
         self.clock = Clock(cluster, settings.round_slots, self.peers, conductor)
-        self.intake = Intake(self.config)
+        self.intake = Intake(self.config, cluster.feed)
         self.medians = MedianIntake()
         self.placer = Placer(len(cluster.host_addresses))
         slots_per_s = cluster.speed * settings.round_slots / site.round_seconds
@@ -86,7 +93,7 @@ class PortServer:
         """Why no round is made, if the peers are the cause. Any thread may ask."""
         if self._turns:
             return None
-        if fed := self.intake.fed:
+        if (fed := self.intake.fed) and not self._cluster.feed:
             return fed.standstill
         if held := self.placer.standstill:
             return held
@@ -99,6 +106,15 @@ class PortServer:
         if self.clock.term is not None and self.clock.in_the_dark:
             return "no gateway reaches this station; a station that is away may be judging the rounds"
         return None
+
+    @property
+    def feed_standstill(self) -> str | None:
+        """The same for the fed channels beside the mesh."""
+        if not self.config.logged.site.settings.has_fed_channels:
+            return None
+        if not self._cluster.feed:
+            return "the site has fed channels, but this station's cluster file lacks feed = true"
+        return fed.standstill if (fed := self.intake.fed) else "no feed reaches this station"
 
     def set_wanted(self, wanted: Wanted) -> None:
         """Any thread may call this. In lockstep the wall clock would decide in which round it counts."""
@@ -140,6 +156,8 @@ class PortServer:
         if report.log not in ("", self.log_view.log):
             self.peers.due.add(peer)
             return False
+        if self._cluster.feed and bool(report.fed) != (peer == FEED_PEER):
+            raise DecodeError("a feed beside a mesh needs feed = true in its cluster file, and its own key")
         self._check_gateways(peer, report)
         logged = self.config.logged.has(report.revision, report.digest)
         if self.config.conducts or self._turns:
@@ -149,7 +167,7 @@ class PortServer:
             self.peers.due.add(peer)
             self.config.hear(peer, report, self.log_view, now_s)
             self.intake.hear(peer, report.fed)
-            if report.fed.verdicts and self.clock.term is not None:
+            if report.fed.verdicts and self.clock.term is not None and peer != FEED_PEER:
                 self.first_new = min(self.first_new, self.clock.expected)
             return False
         if isinstance(report, HostToStation) and not self._turns and self._holds_back(peer, report, logged):
@@ -265,12 +283,10 @@ class PortServer:
             first = self.clock.expected if self._cluster.gateways else decisions[0].round
             self.first_new = max(self._missed, first)
         reply = self._reply(now_s)
+        self.peers.due.update(self.intake.owed(self._conductor.wanted))
         if self._cluster.gateways:
             self._mind_change_of_clock()
             reply.saved, reply.sent_ms = self.log_view.last, int(1000 * now_s)
-            self.peers.due.update(self.intake.owed(self._conductor.wanted))
-            reply.receipt = self.intake.receipt
-            reply.wall_s = self.log_view.wall_s - self.intake.clock_error_s if self.intake.fed else None
         else:
             self._follow_placing()
             self.peers.due.update(self.placer.owed())
@@ -283,6 +299,11 @@ class PortServer:
         for peer, reply in replies:
             self._fill(peer, reply)
         return replies
+
+    def _beside(self, common: StationToGateway) -> StationToGateway:
+        """A feed beside a mesh has rounds of its own. It goes by any station, so it waits for no election."""
+        term = LAST_RESORT if common.term is None else common.term
+        return StationToGateway(term, leads=common.leads, log=common.log, saved=self.log_view.last_fed)
 
     def _mind_change_of_clock(self) -> None:
         before, self._due_on = self._due_on, self.clock.id if self.peers.running else None
@@ -307,14 +328,20 @@ class PortServer:
         for word in words:
             by_peer.setdefault(self.peers.peer_of[word[0]], []).append(word)
         return [
-            (peer, structs.replace(common, words=own, archived=receipts.get(peer, [])))
+            (peer, structs.replace(told, words=own, archived=receipts.get(peer, [])))
             for peer, own in by_peer.items()
+            for told in [self._beside(common) if peer == FEED_PEER else common]
         ]
 
     def _fill(self, peer: int, reply: StationToGateway) -> None:
         self.config.fill(peer, reply, self.log_view)
         if report := self.peers.last.get(peer):
             reply.echo_ms = report.sent_ms
+        if report and report.fed:
+            reply.receipt, reply.wall_s = (
+                self.intake.receipt,
+                self.log_view.wall_s - self.intake.clock_error_s,
+            )
         if not (report and (report.running or self._may_start(peer, report))):
             reply.clock = None
         if isinstance(reply, StationToHost):

@@ -5,6 +5,7 @@ import math
 from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
+from dataclasses import replace
 from functools import partial
 from time import time as wall_s
 from typing import Final
@@ -17,7 +18,7 @@ from oddspan.log.calendar import Sighting, Sightings
 from oddspan.log.decision import Decision
 from oddspan.log.election import Lease
 from oddspan.log.status import ReplicaStatus
-from oddspan.net.config import Cluster, peer_index
+from oddspan.net.config import FEED, FEED_PEER, Cluster, Role, peer_index
 from oddspan.net.transport import Endpoint, Handler, is_crowded
 from oddspan.protocol.hostlink import StationToHost
 from oddspan.protocol.messages import LAST_RESORT, GatewayToStation, StationToGateway, stage
@@ -50,6 +51,9 @@ class PortThread(Worker):
         self.unqueued = UnqueuedVerdicts()
         self._connected: set[str] = set()
         self.handler = Handler(self.port_server.report_type, self._receive, self._connected.add, self._down)
+        self.handlers: dict[Role, Handler] = {cluster.peer_role: self.handler}
+        if cluster.feed:
+            self.handlers["gateway"] = replace(self.handler, message_type=GatewayToStation)
         self._pair, self._cluster = pair, cluster
         self._site = site
         """The revision 0 that the port server was made for."""
@@ -116,6 +120,7 @@ class PortThread(Worker):
                 names=status.names,
                 last_name=status.last_name,
                 last=status.last,
+                last_fed=status.last_fed,
                 outdated=status.outdated,
                 lost=status.lost,
                 last_loss=status.last_loss,
@@ -127,7 +132,7 @@ class PortThread(Worker):
         if duty and self._pair.busy_s > LEASE_S:
             duty = duty._replace(term=LAST_RESORT)
         elif self._is_last_resort(status):
-            duty = Lease(LAST_RESORT, status.rounds + status.pending)
+            duty = Lease(LAST_RESORT, status.rounds + status.pending - status.pending_fed)
         if (term := duty.term if duty else None) != self.port_server.clock.term:
             self.port_server.lead(term, duty.next_round if duty else 0)
         if duty:
@@ -162,7 +167,7 @@ class PortThread(Worker):
             self._renew(history.sites[0])
             self.port_server.log_view = LogView(report.log, age_s=math.inf, outdated=True, lost=True)
         elif steady_s() > self._asked_s + LENDING_S:
-            reply = StationToGateway if self._cluster.gateways else StationToHost
+            reply = StationToGateway if self._cluster.gateways or peer == FEED_PEER else StationToHost
             self._asked_s, self._asking = steady_s(), [(peer, reply(log=report.log, wants=FROM_THE_START))]
 
     def _renew(self, first: Site) -> None:
@@ -214,7 +219,7 @@ class PortThread(Worker):
         )
         if has_log:
             port_server.intake.answer(replica_node.reader, status)
-        port_server.peers.connected = len(self._connected)
+        port_server.peers.connected = len(self._connected) - (FEED in self._connected)
         decisions, make_replies = port_server.judge(steady_s())
         replica_node.set_gateways(port_server.gateways_up, port_server.clock.unplayed)
         if has_log:

@@ -116,10 +116,8 @@ async def _serve(cluster: Cluster, name: str, folder: Path, listen: Address | No
         from oddspan.station.services import run_services
 
         port_server, options = PortThread(cluster, site, pair), web_options(cluster, name, folder, urls)
-        handlers[cluster.peer_role], deposit_exchange.own = (
-            port_server.handler,
-            lambda mesh: port_server.port_server.holding(mesh),
-        )
+        handlers |= port_server.handlers
+        deposit_exchange.own = lambda mesh: port_server.port_server.holding(mesh)
         parts += [
             port_server.run,
             lambda endpoint: space.run(folder, lambda: pair.replica_node.status.rounds * site.round_seconds),

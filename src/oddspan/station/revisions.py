@@ -19,6 +19,7 @@ from oddspan.log.revisions import notes_of, read_revisions
 from oddspan.net.config import Cluster
 from oddspan.site.files import SiteFiles
 from oddspan.site.history import AT_A_START, History, SiteRevision
+from oddspan.site.load import settings_of
 from oddspan.site.model import Site
 from oddspan.station.setup import follows_revisions
 
@@ -82,6 +83,11 @@ class Revisions:
             raise _conflict(history.revisions[base + 1])
         self._require_playable()
         revision = structs.replace(history.draft(files, comment), operator=operator)
+        if settings_of(files).has_fed_channels and self._cluster and not self._cluster.feed:
+            raise UserError(
+                "this cluster has no feed beside a mesh, so no channel can be fed; set feed = true in the"
+                " cluster file and restart the stations, or stop `up` and start it with the edited site"
+            )
         if not revision.changes and saved_ms is None:
             raise UserError(f"nothing differs from revision {base}")
         revision = self._dated(revision)

@@ -18,10 +18,11 @@ from oddspan.station.watcher import Watcher
 
 
 def queries_of(site: Site) -> list[ChannelQuery]:
-    """By lane. A vacant one asks nothing."""
+    """By lane. A vacant one asks nothing, and nor does that of a fed channel."""
     queries = [ChannelQuery(1)] * site.lane_count
     for lane, each in zip(site.lanes, site.channels, strict=True):
-        queries[lane] = ChannelQuery(each.k, each.threshold_steps, each.top, each.limits)
+        if not each.fed:
+            queries[lane] = ChannelQuery(each.k, each.threshold_steps, each.top, each.limits)
     return queries
 
 
@@ -41,12 +42,12 @@ def settings_for(site: Site, protocol: Protocol) -> Settings:
 def conductor_for(site: Site, settings: Settings, lockstep: bool) -> Conductor:
     channels = queries_of(site)
     # The classic scheme had no watch list, so paying for one would be unfair to it.
-    watcher = None if settings.protocol == "classic" else Watcher(site)
+    watcher = None if settings.protocol == "classic" else Watcher(site.side())
     lane_of, home = site.channel_of, site.home
     if site.lanes != list(range(site.lane_count)):
         lane_of = np.array([*site.lanes, RELAY], np.int32)[lane_of]
-    if site.renumbered:
-        home = np.where(site.in_use(np.arange(site.sensors)), home, UNUSED)
+    if site.renumbered or site.has_sides:
+        home = np.where(site.side().in_use(np.arange(site.sensors)), home, UNUSED)
     return Conductor(
         channels,
         lane_of,

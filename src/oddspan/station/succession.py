@@ -197,13 +197,13 @@ class Succession:
         heard = self._heard.get(decision.round, {}).values()
         if decision.status == "refused" and any(each.revision > site.revision for each in heard):
             decision = structs.replace(decision, reason=LACKS_REVISION)
-        if not site.revision:
+        if not (site.revision or site.has_sides):
             return decision
         histograms = [explanation.histograms[lane] for lane in site.lanes if explanation.histograms]
         return structs.replace(
             decision,
             revision=site.revision,
-            unreached=site.roster if decision.status == "refused" else decision.unreached,
+            unreached=site.side().roster if decision.status == "refused" else decision.unreached,
             channels=[decision.channels[lane] for lane in site.lanes],
             explanation=Explanation(histograms, explanation.passes),
         )

@@ -68,8 +68,14 @@ async def exposition(station: WebService) -> bytes:
     scrape.gauge("term", "The leader's term", status.term)
     scrape.gauge("last_saved_round", "The last saved round's number", status.last_saved)
     scrape.gauge("pending_rounds", "Rounds decided but not saved", status.pending)
+    scrape.gauge(
+        "feed_stalled", "1 if fed channels beside a mesh get no rounds", bool(status.feed_standstill)
+    )
+    scrape.counter("fed_rounds", "The saved rounds of such channels", status.fed)
     scrape.gauge("round_seconds", "The length of a round", site.round_seconds)
-    scrape.gauge("sensors", "Sensors in the roster", station.views.sensors)
+    scrape.gauge(
+        "sensors", "Sensors in the roster of the rounds", sum(b - a for a, b in site.side().measuring)
+    )
     scrape.gauge("revision", "The latest saved revision of the site", site.revision)
     uncompared = station.uncompared.warnings(site)
     able = {

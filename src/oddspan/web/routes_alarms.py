@@ -155,6 +155,7 @@ async def sensor(station: Station, name: str, before: Number = 2**62, limit: Lim
             [],
             views.battery(charge, index) if (charge := index.charge_of(number)) else None,
             not site.in_use([number])[0],
+            bool(site.is_fed([number])[0]),
         )
         return lambda: answer(replace(found, alarms=alarms()))
 
@@ -174,7 +175,7 @@ async def _list(
         listed = station.review.alarms(
             station.views, index, index.listed(state, offset, limit, after, resettable)
         )
-        ready = len(index.tracker.resettable())
+        ready = len(index.memory.panel.resettable())
         left = [name for name in to_reset if (alarm := index.alarm(name)) and alarm.cleared is None]
         place = _last_round(index), index.settled.notes, index.counts()
         return lambda: AlarmList(*place, listed(), ready, left)

@@ -165,6 +165,8 @@ async def fetch_history(station: Station, wish: HistoryWish) -> Response:
         raise HTTPException(409, "this site's sensors keep no history; its rounds hold all that is known")
 
     def make(_: Decision, site: Site, newest: int) -> Request:
+        if site.is_fed([sensor])[0]:
+            raise HTTPException(409, "a fed sensor keeps no history; its rounds hold all that is known")
         if sensor >= site.sensors or not site.measures([sensor])[0]:
             raise HTTPException(409, f"that is a relay, or is not in the roster of round {wish.round}")
         return station.alerting.fetching.fetches.history_request(sensor, wish.round, site, newest)

@@ -23,6 +23,8 @@ from oddspan.api.models import (
     Tally,
 )
 from oddspan.api.periods import NEVER_MS
+from oddspan.api.times import unix_ms
+from oddspan.log.late import fed_id
 from oddspan.log.record import Note
 from oddspan.web.access import is_still_admitted
 from oddspan.web.pages import JsonPage, streamed
@@ -37,6 +39,8 @@ After = Annotated[int, Query(ge=-1, description="The last round that the client 
 AfterLate = Annotated[int, Query(ge=-1, description="The `round` of the last that the client has")]
 Limit = Annotated[int, Query(ge=0, description="At most 1,000 are given, and fewer if they pass 8 MiB")]
 AsRanges = Annotated[bool, Query(description="Give each list of sensors as ranges, as in a RangedRound")]
+Since = Annotated[int, Query(description="In Unix milliseconds")]
+Until = Annotated[int, Query(description="Not included")]
 NOT_SAVED: Final[dict[int | str, dict[str, Any]]] = {404: {"model": Problem, "description": "Not saved"}}
 
 
@@ -108,12 +112,63 @@ async def _late_page(
     return JsonPage(await asyncio.to_thread(_one_page, render()))
 
 
-@router.get("/period", response_model=list[tuple[int, int]])
-async def period(
+@router.get("/fed", response_model=list[Round] | list[RangedRound])
+async def fed(
     station: Station,
-    since_ms: Annotated[int, Query(description="In Unix milliseconds")] = -NEVER_MS,
-    until_ms: Annotated[int, Query(description="Not included")] = NEVER_MS,
+    since_ms: Since = -NEVER_MS,
+    until_ms: Until = NEVER_MS,
+    limit: Limit = 100,
+    ranges: AsRanges = False,
 ) -> Response:
+    """The saved rounds of the fed channels beside a mesh, in the order of their times.
+
+    Here `round` is the `tick`. For the next page, ask from a millisecond after the last time. A page has all
+    the rounds of its last time, so it may pass `limit`. Only an empty one means that there are no more.
+    """
+    view = partial(station.views.fed, ranges=ranges)
+    return JsonPage(await _fed_page(station, since_ms, until_ms, limit, view))
+
+
+@router.get("/fed/values", response_model=list[RoundValues])
+async def fed_values(
+    station: Station, since_ms: Since = -NEVER_MS, until_ms: Until = NEVER_MS, limit: Limit = 100
+) -> Response:
+    """Every exact value that those rounds hold, in the same order and with the same `round`."""
+    return JsonPage(await _fed_page(station, since_ms, until_ms, limit, station.views.fed_values))
+
+
+@router.get("/fed/view", response_model=RoundView, responses=NOT_SAVED)
+async def fed_view(station: Station, since_ms: Since | None = None, until_ms: Until = NEVER_MS) -> Response:
+    """The first of those rounds, with positions and histograms. By default it is the last one saved."""
+    if since_ms is None:
+        last = station.backend.status().last_fed
+        since_ms = unix_ms(datetime.fromisoformat(last)) if last else NEVER_MS
+    for body in await _fed_page(station, since_ms, until_ms, 1, station.views.fed_view):
+        return answer(body)
+    raise HTTPException(404, "no fed round of that time is saved")
+
+
+async def _fed_page(
+    station: WebService, since_ms: int, until_ms: int, limit: int, view: Callable[[Note], Body]
+) -> list[Body]:
+    def render() -> list[Body]:
+        page, size_bytes, after, last = list[Body](), 0, fed_id(since_ms), ""
+        while notes := station.backend.fed(after, min(limit + 1, _LATE_AT_ONCE)):
+            for note in notes:
+                is_full = len(page) >= min(limit, MAX_PAGE) or size_bytes >= PAGE_BYTES
+                after, time = note.id, note.id.rpartition("-")[0]
+                if time >= fed_id(until_ms) or (is_full and time != last):
+                    return page
+                page.append(view(note))
+                size_bytes, last = size_bytes + size_of(page[-1]), time
+        return page
+
+    station.require_readable()
+    return await station.up_to_date(lambda: asyncio.to_thread(render))
+
+
+@router.get("/period", response_model=list[tuple[int, int]])
+async def period(station: Station, since_ms: Since = -NEVER_MS, until_ms: Until = NEVER_MS) -> Response:
     """The saved rounds with such times, as ranges `[start, stop)`. There are several if time went back."""
     await station.catch_up()
     found = await asyncio.to_thread(

@@ -67,9 +67,8 @@ async def late_rounds(station: Station, after: AfterLate = -1, limit: Limit = 10
     """For each late verdict, the round with which its readings are served. That is the nearest in time."""
     station.require_serving()
     await station.sensor_values.take_late()
-    return answer(
-        await in_turn(lambda: station.readings.rounds[after + 1 :][: min(limit, MAX_PAGE)].tolist())
-    )
+    part = slice(after + 1, after + 1 + min(limit, MAX_PAGE))
+    return answer(await in_turn(station.readings.rounds_of_late, part))
 
 
 @router.get("/sensor/values", response_model=list[SensorValue], responses=UNKNOWN)

@@ -36,7 +36,7 @@ class SensorValues:
 
     async def take_late(self) -> None:
         """Call this before asking for any values."""
-        rounds, late = self._watch.rounds, self._watch.status.late
+        rounds, late = self._watch.rounds, self._watch.status.late + self._watch.status.fed
         while await in_turn(self._readings.advance, rounds, late):
             pass
 

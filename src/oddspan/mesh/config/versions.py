@@ -52,7 +52,7 @@ class MeshConfig:
         """Has at least these sensors. None for one that is not in the roster."""
         if unknown := sorted(set(sensors).difference(self._expected)):
             nodes = np.array([sensor for sensor in unknown if 0 <= sensor < self._site.sensors], np.int64)
-            self._expected |= dict.fromkeys(unknown) | self._work_out(nodes[self._site.in_use(nodes)])
+            self._expected |= dict.fromkeys(unknown) | self._work_out(nodes[self._site.side().in_use(nodes)])
         return self._expected
 
     def screen(self, sensors: Set[int], marks: Iterable[int]) -> tuple[list[int], dict[int, int]]:

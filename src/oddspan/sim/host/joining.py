@@ -185,7 +185,7 @@ class Joining:
         if not ((file := site.thermometers) and site.recording and site.gauges and records and mark):
             return
         sensors = np.arange(site.sensors)
-        if not len(sensors := sensors[site.in_use(sensors) & (site.per_kelvin(sensors) != 0)]):
+        if not len(sensors := sensors[site.side().in_use(sensors) & (site.per_kelvin(sensors) != 0)]):
             return
         celsius = site.temperatures(sensors)
         if all(np.isnan(celsius(site.first_round + record)).all() for record in records):

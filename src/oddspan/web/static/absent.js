@@ -2,7 +2,7 @@
 
 import { sensorLink } from "./address.js";
 import { h, note, pages, row, section, table } from "./dom.js";
-import { along, count, duration, secondsBetween } from "./format.js";
+import { along, count, duration, secondsBetween, sentence } from "./format.js";
 import { MARK_NAMES } from "./scene.js";
 import { worksOn } from "./works.js";
 
@@ -22,10 +22,10 @@ function matched(places, absences, round) {
   });
 }
 
-export function absentList({ site, scene: { view, marks }, absences, works, selected, changed }) {
+export function absentList({ scene: { site, view, marks, title, path, isFed }, absences, works, selected, changed }) {
   if (view.status === "refused")
-    return note(`Round ${view.round} was refused, so it has no sensor’s reading.`);
-  const { value: known } = absences();
+    return note(sentence(`${title} ${view.round === null ? "has had no round" : "was refused"}, so it has no sensor’s reading`));
+  const { value: known } = isFed ? {} : absences();
   const lasted = (absence) => absence && duration(secondsBetween(absence.first, view.time) + site.interval_seconds);
   const named = (place) => [
     sensorLink(place.name),
@@ -47,14 +47,14 @@ export function absentList({ site, scene: { view, marks }, absences, works, sele
   const part = ([kind, mark, meaning]) => {
     const absent = matched(marks[mark], known?.[mark === "lost" ? "unreached" : kind] ?? [], view.round);
     absent.sort((a, b) => since(a) - since(b) || a.place.position[0] - b.place.position[0]);
-    const [shown, turner] = pages(kind, absent, changed);
+    const [shown, turner] = pages(isFed ? `fed ${kind}` : kind, absent, changed);
     const unlisted = view[kind].count - absent.length;
     return section(
-      `${MARK_NAMES[mark]} ${count(view[kind].count)}`,
+      `${MARK_NAMES[mark]}${isFed ? ", fed," : ""} ${count(view[kind].count)}`,
       meaning,
       turner,
       shown.length > 0 && table(headings, shown.map(line)),
-      unlisted > 0 && note(`This is a sample. /api/rounds/${view.round} names the other ${count(unlisted)}.`),
+      unlisted > 0 && note(`This is a sample. ${path} names the other ${count(unlisted)}.`),
     );
   };
   return KINDS.filter(([kind, mark]) => mark !== "lost" || view[kind].count > 0).map(part);

@@ -27,20 +27,22 @@ function aboutAddress({ round, newest, missing, scene }) {
   return banner("plain", `Held at round ${round}.`, behind, back);
 }
 
-function aboutVerdict({ scene: { view } = {} }) {
-  if (view?.status === "refused")
-    return banner("warning", `Round ${view.round} has no verdict.`, sentence(view.reason));
-  if (view?.status !== "incomplete") return null;
+const aboutFeed = ({ fedStale }) => fedStale?.length > 0 && banner("warning", ...fedStale);
+
+const ofEachSide = (about) => ({ scene }) => scene?.sides.map(about);
+
+function aboutVerdict({ view, title }) {
+  if (view.status === "refused") return banner("warning", sentence(`${title} has no verdict`), sentence(view.reason));
+  if (view.status !== "incomplete") return null;
   const meaning = `The outliers shown are proved over ${count(view.covered)} readings, but there may be more.`;
   return banner("warning", `Round ${view.round} is not exact.`, sentence(view.reason), " ", meaning);
 }
 
-function aboutCoverage({ scene, site }) {
-  if (!scene?.thin && !scene?.resting.length) return null;
-  const { round, covered } = scene.view;
+function aboutCoverage(scene) {
+  if (!scene.thin && !scene.resting.length) return null;
   return banner(
     scene.thin ? "warning" : "plain",
-    `Round ${round} covers ${count(covered)} of ${plural(site.sensors, "sensor")}.`,
+    sentence(`${scene.title} covers ${count(scene.view.covered)} of ${plural(scene.site.sensors, "sensor")}`),
     scene.resting.length > 0 && `${plural(scene.resting.length, "sensor")} ${scene.resting.length > 1 ? "are" : "is"} not due in every round. `,
     scene.unjudged.length > 0 && `Too few readings to judge ${names(scene.unjudged)}. `,
     scene.sparse.length > 0 &&
@@ -67,6 +69,6 @@ function aboutStations({ stations: { all } }) {
 }
 
 export function showBanners(state) {
-  const parts = [aboutCluster, aboutStations, aboutFailures, aboutAddress, aboutVerdict, aboutCoverage, aboutCriteria];
+  const parts = [aboutCluster, aboutFeed, aboutStations, aboutFailures, aboutAddress, ...[aboutVerdict, aboutCoverage].map(ofEachSide), aboutCriteria];
   fill(byId("banners"), ...parts.map((about) => about(state)));
 }

@@ -42,7 +42,15 @@ export function staleness({ current, all, status }, { late }, site) {
   if (late) return ["Stale.", `Round ${status.last_saved} is saved but does not arrive.`];
   // Only the leader needs the hosts.
   const { reason } = all.find(({ name }) => name === status.leader)?.status ?? status;
-  if (reason) return ["No rounds are being made.", sentence(reason)];
+  if (reason) return [site?.fed_sensors ? "The mesh has no rounds." : "No rounds are being made.", sentence(reason)];
   const wait = site && status.last_saved !== null && overdue(status, site);
   return wait ? ["Stale.", wait] : null;
+}
+
+/** The same for the fed channels beside a mesh. It has no words where `staleness` has the cause. */
+export function fedStaleness({ all, status }, site) {
+  if (!site?.fed_sensors || status === undefined) return null;
+  if (!status?.serving || !status.saving) return [];
+  const { feed_standstill: cause } = all.find(({ name }) => name === status.leader)?.status ?? status;
+  return cause ? ["The fed channels have no rounds.", sentence(cause)] : null;
 }

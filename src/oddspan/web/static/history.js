@@ -160,7 +160,8 @@ export function showHistory(history, rises, intervalSeconds, held, changed) {
   fill(
     byId("history-lanes"),
     h("header", null, h("h3", null, "History", held && [" ", h("span", { class: "note" }, "up to now")]), h("div", { class: "actions" }, pages)),
-    rows.length === 0 ? note("Never an outlier and never absent.") : lanes(history),
+    history.fed && note("Its channel is fed, so its alarms and its trend tell its past."),
+    rows.length > 0 ? lanes(history) : !history.fed && note("Never an outlier and never absent."),
     history.battery && note(batteryWords(history.battery)),
   );
   fill(

@@ -14,8 +14,7 @@ import { MARK_NAMES } from "./scene.js";
 import { pinButton, whyWatched } from "./trend.js";
 import { worksList } from "./works.js";
 
-const unlisted = (total, listed, view) =>
-  total > listed && note(`${count(total - listed)} more are listed at /api/rounds/${view.round}.`);
+const unlisted = (total, listed, { path }) => total > listed && note(`${count(total - listed)} more are listed at ${path}.`);
 
 function terms(channel) {
   const { threshold, top } = channel;
@@ -26,8 +25,9 @@ function terms(channel) {
   );
 }
 
-function flaggedIn(channel, { scene, selected, changed }) {
-  const verdict = scene.view.channels[channel.name];
+function flaggedIn(channel, { scene: whole, selected, changed }) {
+  const scene = whole.of(channel);
+  const verdict = scene?.view.channels[channel.name];
   const asks = channel.threshold !== null || channel.top !== null;
   const query = [
     asks && `k = ${channel.k}`,
@@ -72,13 +72,14 @@ function flaggedIn(channel, { scene, selected, changed }) {
     terms(channel),
     turner,
     table(headings, shown.map(line)),
-    unlisted(verdict.flagged, verdict.flags.length, scene.view),
+    unlisted(verdict.flagged, verdict.flags.length, scene),
   );
 }
 
 /** A round has the values of the furthest alone. */
-function beyondLimits(channel, { scene, roster, selected, changed }) {
-  return (scene.view.channels[channel.name]?.beyond ?? []).map(({ limit, sensors, furthest }) => {
+function beyondLimits(channel, { scene: whole, roster, selected, changed }) {
+  const scene = whole.of(channel);
+  return (scene?.view.channels[channel.name]?.beyond ?? []).map(({ limit, sensors, furthest }) => {
     const line = ({ sensor, value }) =>
       row([sensorLink(sensor), value === undefined ? "–" : reading(value, channel)], sensor === selected);
     const nearer = roster.within(sensors).filter(({ name }) => !furthest.some(({ sensor }) => sensor === name));
@@ -89,7 +90,7 @@ function beyondLimits(channel, { scene, roster, selected, changed }) {
       `${limit} = ${measure(channel.limits[limit], channel)}`,
       turner,
       table([["Sensor"], ["Value", "right"]], shown.map(line)),
-      unlisted(sensors.count, all.length, scene.view),
+      unlisted(sensors.count, all.length, scene),
     );
   });
 }
@@ -150,13 +151,13 @@ const TABS = [
   {
     title: "Flagged",
     size: ({ scene }) =>
-      scene && Object.values(scene.view.channels).reduce((sum, each) => sum + flagsOf(each), 0),
+      scene?.sides.flatMap(({ view }) => Object.values(view.channels)).reduce((sum, each) => sum + flagsOf(each), 0),
     content: ofRound(flaggedList),
   },
   {
     title: "Absent",
-    size: ({ scene }) => scene && scene.view.unreached.count + scene.view.no_reading.count + scene.view.lost_relays.count,
-    content: ofRound(absentList),
+    size: ({ scene }) => scene?.sides.reduce((sum, { view }) => sum + view.unreached.count + view.no_reading.count + view.lost_relays.count, 0),
+    content: ofRound((context) => context.scene.sides.map((scene) => absentList({ ...context, scene }))),
   },
   { title: "Watched", size: ({ watched }) => watched?.length, content: watchedList, ofNow: true },
   { title: "Log", size: () => null, content: logList },

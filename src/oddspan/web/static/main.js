@@ -13,7 +13,7 @@ import { byId, fill, legend } from "./dom.js";
 import { Elevation } from "./elevation.js";
 import { openAtLink, revealSensor, watchFind } from "./find.js";
 import { measure, where } from "./format.js";
-import { staleness } from "./freshness.js";
+import { fedStaleness, staleness } from "./freshness.js";
 import { showHealth } from "./health.js";
 import { historyPath, showHistory } from "./history.js";
 import { showLists, watchTabs } from "./lists.js";
@@ -23,7 +23,8 @@ import { Notes } from "./notes.js";
 import { pastPath, showPast, withPast } from "./past.js";
 import { Resource } from "./resource.js";
 import { holds, RELAY, Roster } from "./roster.js";
-import { MARK_NAMES, Scene } from "./scene.js";
+import { MARK_NAMES } from "./scene.js";
+import { fedPath, noRound, sceneOf } from "./sides.js";
 import { showSnapshots, watchSnapshots } from "./snapshots.js";
 import { HOME, Stations } from "./stations.js";
 import { Stream } from "./stream.js";
@@ -38,7 +39,7 @@ const MOST_PENDING = 240;
 let renderDue = false;
 let pressing = false;
 let behind = false;
-let roster, elevation, scene, suggestion;
+let roster, elevation, scene, suggestion, meshless;
 
 const stations = new Stations(changed);
 const stream = new Stream(stations, changed);
@@ -183,36 +184,39 @@ function renderSite(site, chosen, stale) {
   const version = `${saved} ${status?.notes} ${notes.saved}`;
   const { alarms, shelves } = wantAlarms(version);
   const { pending, unsaved } = wantUnsaved(status);
-  const { view, before, missing } = chosenRounds(round);
+  const { view: own, before, missing } = chosenRounds(round);
+  const path = (round === null || own) && fedPath(site, status, round !== null && own);
+  const fedView = (path && want("the fed round", path, status.fed).value) || undefined;
+  const view = own ?? (fedView && status.last_saved === null ? (meshless?.time === fedView.time ? meshless : (meshless = noRound(fedView))) : own);
   const marked = round === null ? alarms : null;
   // While a round loads, the last one stays on the page under its own number.
   if (missing) scene = undefined;
-  if (view) wantRoster(view.revision);
-  const drawable = view?.revision === roster.site.revision;
-  if (drawable && (scene?.view !== view || scene.before !== before || scene.alarms !== marked)) {
-    scene = new Scene(roster.site, roster, view, before, marked);
-  }
+  // Either side may be ahead by a revision, and the later one has every sensor's number.
+  const revision = view && Math.max(view.revision, fedView?.revision ?? 0);
+  if (view) wantRoster(revision);
+  const isNew = scene?.view !== view || scene?.before !== before || scene?.alarms !== marked || scene?.sides[1]?.view !== fedView;
+  if (view && revision === roster.site.revision && isNew) scene = sceneOf(roster, view, before, marked, fedView);
 
   const selected = sensor ?? (scene && suggest());
   // A suggestion depends on what this page has seen, so a link to a held round must name it.
-  if (!sensor && selected && scene.view.round === round) amend({ sensor: selected });
+  if (!sensor && selected && round !== null && scene.view.round === round) amend({ sensor: selected });
   const held = round !== null;
   const { place, episodes } = renderSensor(site, selected, version, held);
   const watched = want("the watch list", "/api/watched", version).value;
   const gauge = place?.channel === RELAY ? undefined : place;
   const pinned = gauge && twins(place, watched, chosen, roster);
-  const trend = gauge && want("the trend", trendPath(place.name, pinned.drawn, chosen), saved).value;
-  elevation.show(scene?.marks, place);
+  const trend = gauge && want("the trend", trendPath(place.name, pinned.drawn, chosen), gauge.channel.fed ? status?.fed : saved).value;
+  elevation.show(scene?.allMarks, place);
   mesh.follow(roster, saved);
   elevation.connect(mesh.lines(chosen.tab, selected));
-  mesh.showSensor(!held && scene && place?.name, place && ["unreached", "lost"].includes(scene?.absence(place)));
+  mesh.showSensor(!held && scene && !place?.channel.fed && place?.name, place && ["unreached", "lost"].includes(scene?.absence(place)));
   const past = gauge && want("the sensor’s past", pastPath(place.name), version).value;
   const snapshots = want("the snapshots", "/api/snapshots", version).value;
   showTrend(gauge, { trend: withRises(withPast(trend, past), place?.name, episodes), snapshots, watched, pinned, chosen, act });
-  showPast(gauge, past, { newest: saved, intervalSeconds: site.interval_seconds, act, changed });
+  showPast(gauge?.channel.fed ? undefined : gauge, past, { newest: saved, intervalSeconds: site.interval_seconds, act, changed });
   showArchive(gauge, trend, { want, newest: stream.newest, notes: status?.notes });
   showSnapshots({
-    ...{ listed: snapshots, round: scene?.view.round, held: round, selected: place?.name, alarms, stale },
+    ...{ listed: snapshots, round: scene?.view.round ?? undefined, held: round, selected: place?.name, alarms, stale },
     ...{ roster, stations, want, version, act, changed },
   });
   byId("elevation-note").textContent = [
@@ -223,7 +227,7 @@ function renderSite(site, chosen, stale) {
     .join("; ");
   // By the true time, works begin and end in a standstill too. It counts in steps of 10 s.
   const works = want("the works", "/api/works", `${version} ${status?.now?.slice(0, -2)}`).value;
-  showSummary(roster.site, scene, alarms, { held, stale, works, status, unsaved: unsavedNews(alarms, unsaved) });
+  showSummary(roster.site, scene, alarms, { held, stale, fedStale: fedStaleness(stations, site), works, status, unsaved: unsavedNews(alarms, unsaved) });
   showLists({
     ...{ site: roster.site, roster, scene, newest: stream.newest && { ...stream.newest, stale }, status, alarms, shelves, pending, unsaved },
     ...{ chosen, selected, held, watched, works, act, changed, mesh },
@@ -249,7 +253,7 @@ function render() {
   behind = false;
   const chosen = address();
   const asking = stations.status || roster;
-  const site = asking ? want("the site", "/api/site", stream.newest?.revision ?? 0).value : undefined;
+  const site = asking ? want("the site", "/api/site", `${stream.newest?.revision ?? 0} ${stations.status?.fed > 0}`).value : undefined;
   if (site) stations.add(site.stations);
   if (site && !roster) wantRoster(site.revision);
   const stale = staleness(stations, stream, site);
@@ -259,7 +263,7 @@ function render() {
   showStations(stations);
   if (stations.status) showCaller(stations, want("your role", "/api/me", `${token()} ${stations.status.notes}`).value);
   else if (stations.current.locked) showCaller(stations, undefined, true);
-  showBanners({ ...shown, stations, site: roster?.site ?? site, failures, stale, behind, round: chosen.round, newest: stream.newest });
+  showBanners({ ...shown, fedStale: fedStaleness(stations, site), stations, site: roster?.site ?? site, failures, stale, behind, round: chosen.round, newest: stream.newest });
   if (roster) openAtLink(shown.loaded);
 }
 

@@ -1,6 +1,6 @@
 // What one round means for each sensor: its flag, whether that is new, and its mark on the elevation.
 
-import { count } from "./format.js";
+import { clock, count } from "./format.js";
 import { holds, RELAY } from "./roster.js";
 
 // A mesh in good order lacks about one reading in a hundred at worst.
@@ -34,8 +34,14 @@ export const outlierCount = (view) =>
 
 export class Scene {
   /** `before` is the round before `view`, if it is at hand. Only the newest round has `alarms`. */
-  constructor(site, roster, view, before, alarms) {
-    Object.assign(this, { view, before, alarms });
+  constructor(site, roster, view, before, alarms, isFed = false) {
+    Object.assign(this, { site, view, before, alarms, isFed });
+    /** Itself, and that of the fed channels beside a mesh. */
+    this.sides = [this];
+    /** What its round is called within a sentence. */
+    this.title = isFed ? `the fed round of ${clock(view.time)} UTC` : view.round === null ? "the mesh" : `round ${view.round}`;
+    /** Where it is served whole. */
+    this.path = isFed ? `/api/fed?since_ms=${Date.parse(view.time)}&limit=1` : `/api/rounds/${view.round}`;
     const clearBefore = wasClear(before);
     /** Places with their `channel`, their reading, and `fresh` for an outlier that was none a round ago. */
     this.flags = new Map();
@@ -106,8 +112,28 @@ export class Scene {
     this.thin = this.sparse.length > 0 || !this.unjudged.every(onlyRests);
   }
 
+  /** Takes in the flags and the marks of the fed channels. */
+  add(fed) {
+    this.sides.push(fed);
+    for (const [name, flag] of fed.flags) this.flags.set(name, flag);
+    for (const kind of ["beyond", "fresh", "flagged"]) this.marks[kind].push(...fed.marks[kind]);
+    for (const [name, kind] of fed.kinds) this.kinds.set(name, kind);
+  }
+
+  /** What to draw, of both sides. */
+  get allMarks() {
+    const both = (kind) => this.sides.flatMap(({ marks }) => marks[kind]);
+    return (this.drawn ??= { ...this.marks, unreached: both("unreached"), silent: both("silent") });
+  }
+
+  /** The scene of a channel's side, if that has a round to show. */
+  of(channel) {
+    return channel.fed ? this.sides[1] : this;
+  }
+
   /** Its kind of mark, if this round has no reading of the sensor. */
   absence({ number, channel }) {
+    if (channel.fed && !this.isFed) return this.sides[1]?.absence({ number, channel }) ?? null;
     if (channel === RELAY) return holds(this.view.lost_relays, number) ? "lost" : "relay";
     if (holds(this.view.unreached, number)) return "unreached";
     return holds(this.view.no_reading, number) ? "silent" : null;

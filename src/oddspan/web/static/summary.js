@@ -66,31 +66,39 @@ function covered(site, { view, thin, marks }, works) {
   return [value, detail.filter(Boolean).join(" · "), thin || view.status === "refused"];
 }
 
-function roundFigures(site, scene, works, stale) {
+function roundFigures(scene, works, stale) {
+  const { site, isFed } = scene;
   const { round, time, status, decided_after_s, revision } = scene.view;
-  const show = (label, [value, detail, warning]) =>
+  if (round === null) return figure("The mesh", "–", "No round yet", "warning");
+  const name = isFed ? "Fed round" : `Round ${round}`;
+  const show = (words, [value, detail, warning]) => {
+    const label = site.fed_sensors > 0 ? `${words}, ${isFed ? "fed" : "mesh"}` : words;
     // A stale round's figures would be read as those of now.
-    stale
-      ? figure(label, "Unknown", [`Round ${round} had: `, value], "warning")
+    return stale
+      ? figure(label, "Unknown", [`${name} had: `, value], "warning")
       : figure(label, value, detail, warning ? "warning" : "");
-  const decided = status === "refused" ? "" : ` · decided in ${decided_after_s.toFixed(1)} s`;
+  };
+  const decided = status === "refused" || isFed ? "" : ` · decided in ${decided_after_s.toFixed(1)} s`;
   return [
     show("Outliers", outliers(site, scene)),
     site.channels.some(hasLimits) && show("Beyond a limit", beyondLimits(scene)),
     show("Verdict", verdict(site, scene)),
     show("Coverage", covered(site, scene, works)),
-    figure(`Round ${round}`, `${clock(time)} UTC`, day(time) + decided + (revision ? ` · revision\u00a0${revision}` : "")),
+    figure(name, `${clock(time)} UTC`, day(time) + decided + (revision ? ` · revision\u00a0${revision}` : "")),
   ];
 }
 
-export function showSummary(site, scene, alarms, { held, stale, works, status, unsaved }) {
+export function showSummary(site, scene, alarms, { held, stale, fedStale, works, status, unsaved }) {
   const fresh = (alarms?.counts.new ?? 0) + unsaved;
   fill(
     byId("summary"),
     alarmFigure(alarms, fresh, unsaved, held, status?.cannot_alarm.length > 0),
-    scene && roundFigures(site, scene, works, stale && !held),
+    scene && roundFigures(scene, works, stale && !held),
   );
-  const news = [stale && "stale", fresh > 0 && `${count(fresh)} new`].filter(Boolean);
+  const fed = scene?.sides[1];
+  byId("fed-summary").hidden = !fed;
+  fill(byId("fed-summary"), fed && roundFigures(fed, works, fedStale && !held));
+  const news = [(stale || fedStale) && "stale", fresh > 0 && `${count(fresh)} new`].filter(Boolean);
   document.title = `${news.length > 0 ? `(${news.join(", ")}) ` : ""}${site.name} · oddspan`;
 }
 

@@ -1,7 +1,7 @@
 // Why a reading was flagged, or why there is nothing to say about it.
 
 import { bar, byId, figure, fill, h, note, symbol } from "./dom.js";
-import { measure, nearest, reading, where } from "./format.js";
+import { measure, nearest, reading, sentence, where } from "./format.js";
 import { showHistogram } from "./histogram.js";
 import { holds } from "./roster.js";
 import { MARK_NAMES, needsDistances } from "./scene.js";
@@ -44,22 +44,24 @@ function limitPassed({ name, number, channel }, verdict) {
 }
 
 function unflagged(scene, place, verdict) {
-  const { round, status, unreached, no_reading } = scene.view;
+  const { title } = scene;
+  const { status, unreached, no_reading } = scene.view;
   const absence = scene.absence(place);
-  if (status === "refused") return `Round ${round} has no verdict.`;
-  if (absence === "unreached") return `Unreached in round ${round}: the verdict does not cover it.`;
-  if (absence === "relay") return `Heard in round ${round}. A relay measures nothing.`;
-  if (absence === "lost") return `Not heard in round ${round}. A relay measures nothing, but others may depend on it.`;
-  if (absence === "silent") return `Heard in round ${round}, but it had no reading.`;
+  if (status === "refused") return sentence(`${title} has no verdict`);
+  if (absence === "unreached") return `Unreached in ${title}: the verdict does not cover it.`;
+  if (absence === "relay") return `Heard in ${title}. A relay measures nothing.`;
+  if (absence === "lost") return `Not heard in ${title}. A relay measures nothing, but others may depend on it.`;
+  if (absence === "silent") return `Heard in ${title}, but it had no reading.`;
+  if (!verdict) return `Its channel is not in ${title}.`;
   const passed = limitPassed(place, verdict);
-  if (passed) return `In round ${round} it read ${passed}`;
-  if (verdict.too_few && needsDistances(place.channel)) return `In round ${round} its channel had too few readings to have a distance.`;
+  if (passed) return `In ${title} it read ${passed}`;
+  if (verdict.too_few && needsDistances(place.channel)) return `In ${title} its channel had too few readings to have a distance.`;
   const sets = [unreached, no_reading, ...verdict.beyond.map(({ sensors }) => sensors)];
   if (sets.some(({ exact }) => !exact) || verdict.flagged > verdict.flags.length) {
-    return `Round ${round} is too large to show whole. This sensor’s history below is exact.`;
+    return sentence(`${title} is too large to show whole. This sensor’s history below is exact`);
   }
-  if (status === "incomplete") return `Not proved an outlier in round ${round}, which is incomplete.`;
-  return `Covered and not flagged in round ${round}.`;
+  if (status === "incomplete") return `Not proved an outlier in ${title}, which is incomplete.`;
+  return `Covered and not flagged in ${title}.`;
 }
 
 /** Not being flagged does not clear an alarm: damage can look ordinary beside other damage. */
@@ -72,7 +74,8 @@ const standing = (alarm) =>
   );
 
 /** `place` has its `channel`. Without a place, `instead` says why there is none. `alarm` is its active one. */
-export function showWhy(scene, place, instead, alarm) {
+export function showWhy(whole, place, instead, alarm) {
+  const scene = place ? whole?.of(place.channel) : whole;
   const kind =
     place && scene?.view.status !== "refused" && (scene?.kinds.get(place.name) ?? scene?.absence(place));
   fill(

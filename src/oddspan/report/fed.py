@@ -1,0 +1,72 @@
+"""How well the fed channels beside a mesh were monitored. Their rounds go by time, not by number."""
+
+from collections.abc import Iterable
+from dataclasses import replace
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from oddspan.api.models import Bucket, Histogram, Histograms, Revision, Round
+from oddspan.report.listings import Listings
+from oddspan.report.losses import Losses
+from oddspan.report.service import Availability, Margins, RoundIntervals
+from oddspan.results import Results
+
+
+class SideFacts(NamedTuple):
+    """Of the whole site, unless it has fed channels beside a mesh."""
+
+    service: Availability
+    losses: Losses
+    outage: str | None
+    """Why the station saves none of its rounds now."""
+    name: str = ""
+
+
+def fed_service(
+    rounds: Iterable[Round], late: Iterable[Round], round_s: float, losses: Losses, listings: Listings
+) -> Availability:
+    """`losses` and `listings` take the verdicts on the way."""
+
+    def intervals(own: ArrayLike) -> RoundIntervals:
+        count = len(np.asarray(own))
+        return RoundIntervals(np.full(count, float(round_s)), None, None, [True] * (count + 1))
+
+    numbered = (replace(each, round=n) for n, each in enumerate(each for each in rounds if each.channels))
+    verdicts = listings.passing(numbered, [each for each in late if each.fed])
+    return Availability.of(verdicts, losses, intervals, Margins())
+
+
+def last_histograms(results: Results, last: Round | None) -> list[Histograms]:
+    """Of the feed's last verdict, if that has saved every value."""
+    values = results.fed_values(last.time, last.time) if last else ()
+    return [
+        Histograms(
+            0,
+            last.revision,
+            last.status,
+            {
+                name: Histogram([Bucket(value, value, 1, False, "pulled") for value in sorted(own.values)])
+                for name, own in each.channels.items()
+            },
+        )
+        for each in values
+        if last and sum(len(own.values) for own in each.channels.values()) == last.covered
+    ]
+
+
+def both_sides(mesh: SideFacts, fed: SideFacts, first: Revision, last: Revision) -> list[SideFacts]:
+    """Each counts over the time of both, but the feed only while the period's revisions had fed channels.
+
+    The time before the mesh's first round is not counted against it, as a logger's file may reach far back.
+    """
+    from_start, to_end = (any(channel.fed for channel in each.channels) for each in (first, last))
+    if fed.service.statuses:
+        own = fed.service.beside(mesh.service, from_start, to_end)
+        mesh = mesh._replace(service=mesh.service.beside(fed.service, from_start=False))
+    elif from_start or to_end:
+        own = Availability.without_rounds(mesh.service)
+    else:
+        return [mesh]
+    return [mesh._replace(name="the mesh"), fed._replace(service=own, name="the fed channels")]

@@ -1,0 +1,114 @@
+"""The alarms of a site with fed channels beside its mesh."""
+
+import numpy as np
+import pytest
+from msgspec import msgpack
+
+from harness.side_trials import START_MS, trial, two_sided, verdict
+from harness.web.fake import Log, indexed, save_findings, served
+from harness.web.helpers import eventually
+from harness.web.receiver import hook  # noqa: F401
+from oddspan.alarms.notes import ActionStamp, PlanWorks
+from oddspan.paging import indexer
+
+SOUND = np.full(9, 600.0)
+
+
+def with_damage(**damage):
+    return SOUND + [damage.get(f"at{n}", 0) for n in range(9)]
+
+
+def events(log):
+    return [
+        (each.event.change, each.event.alarm.id)
+        for each in indexed(log).events(0, 100)
+        if hasattr(each, "event")
+    ]
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_each_side_alarms_as_it_would_alone_whatever_the_other_does(tmp_path, seed):
+    for beside, alone in trial(seed, tmp_path):
+        assert beside == alone != []
+
+
+def test_a_further_sensor_beyond_a_limit_pages_though_the_mesh_makes_no_round(tmp_path):
+    log = Log(two_sided(tmp_path))
+    for tick in range(20):
+        log.save_late(verdict(log.site, True, tick, SOUND + 500 * (np.arange(9) < (3 if tick < 4 else 6))))
+    assert events(log) == [("raised", "limit-0.1")] * 2
+
+
+def test_two_fed_rounds_of_one_tick_count_as_one(tmp_path):
+    log = Log(two_sided(tmp_path))
+    for tick, unreached in (0, [8]), (0, []), (1, [8]), (1, []):
+        log.save_late(verdict(log.site, True, tick, with_damage(at0=-200), unreached))
+    assert events(log) == []
+
+
+def test_works_excuse_a_fed_sensor_by_its_own_rounds_times(tmp_path):
+    log = Log(two_sided(tmp_path))
+    log.save(verdict(log.site, False, 0, SOUND))
+    works = PlanWorks(
+        b"1", [(1, 2)], None, None, None, 12 * 120_000, START_MS, "", "", ActionStamp(START_MS, None)
+    )
+    log.save_note(msgpack.encode(works))
+    for tick in range(1, 24):
+        log.save_late(verdict(log.site, True, tick, SOUND, [0]))
+        assert events(log) == [("raised", "unreached-0")] * (tick >= 22)
+
+
+def move_to_the_mesh(log):
+    links = [{"a": f"S{n}", "b": "G0", "loss": 0} for n in range(18)]
+    log.edit(toml={"fed = true": "", "round_seconds = 120": ""}, links=lambda _: links)
+
+
+def test_the_alarms_of_the_last_fed_channel_can_end_without_a_feed_once_it_has_moved_to_the_mesh(tmp_path):
+    log = Log(two_sided(tmp_path))
+    for tick in range(12):
+        log.save_late(verdict(log.site, True, tick, with_damage(at0=-200), [8]))
+    move_to_the_mesh(log)
+    for number in range(3):
+        log.save(verdict(log.site, False, number, [600, 400, *[600] * 16]))
+        save_findings(log)
+    assert sorted(events(log)) == [
+        ("cleared", "unreached-0"),
+        ("hidden", "outlier-1-0"),
+        ("raised", "outlier-1-0"),
+        ("raised", "outlier-1-2"),
+        ("raised", "unreached-0"),
+    ]
+
+
+def test_a_fed_sensor_that_a_revision_adds_alarms_while_the_mesh_is_still_under_the_one_before(tmp_path):
+    log = Log(two_sided(tmp_path))
+    log.save(verdict(log.site, False, 0, SOUND))
+    log.edit(sensors=lambda rows: [*rows, rows[1] | {"sensor": "new"}])
+    for tick in range(3):
+        log.save_late(verdict(log.site, True, tick, [*SOUND, 900]))
+    log.save(verdict(log.history.sites[0], False, 1, SOUND))
+    assert events(log) == [("raised", "outlier-19-0")]
+
+
+def test_each_side_pages_its_own_standstill_and_its_end(tmp_path, hook, monkeypatch):  # noqa: F811
+    monkeypatch.setattr(indexer, "STALL_S", 0.05)
+
+    def notices():
+        return [(c["change"], c["alarm"]) for each in hook.accepted for c in each["changes"]]
+
+    def expect(*last):
+        cluster.wake()
+        eventually(lambda: notices()[-1:] == [last])
+
+    with served(two_sided(tmp_path / "site"), tmp_path, webhook=hook.url) as cluster:
+        cluster.feed_standstill = "no feed reaches this station"
+        expect("not_saving", "saving-a-fed")
+        cluster.backends[0].stalls = {"rounds": "no gateway reaches this station"}
+        expect("not_saving", "saving-a-0")
+        cluster.feed_standstill = None
+        cluster.save_late(verdict(cluster.site, True, 0, SOUND))
+        expect("saving_again", "saving-a-fed")
+        cluster.backends[0].stalls = {}
+        cluster.save(verdict(cluster.site, False, 0, SOUND))
+        expect("saving_again", "saving-a-0")
+    assert len(notices()) == 4

@@ -1,0 +1,110 @@
+"""What the interface, the report and the dashboard say of a site with fed channels beside its mesh."""
+
+from datetime import timedelta
+
+import numpy as np
+import pytest
+from playwright.sync_api import expect
+
+import oddspan
+from harness.side_trials import START_MS, two_sided, verdict
+from harness.web.dashboard import figure, served
+from harness.web.fake import START
+from harness.web.helpers import answered, http
+from harness.web.reports import words
+
+SOUND, DAMAGED = np.full(9, 600.0), np.array([400.0, *[600] * 8])
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with served(two_sided(tmp_path / "site"), tmp_path) as cluster:
+        yield cluster
+
+
+def save(cluster, fed, ticks, values=SOUND, **more):
+    for tick in ticks:
+        (cluster.save_late if fed else cluster.save)(verdict(cluster.site, fed, tick, values, **more))
+
+
+def minute(number):
+    return START + timedelta(minutes=number)
+
+
+def test_a_refused_round_of_either_side_lacks_only_that_sides_sensors(cluster):
+    save(cluster, False, [0], None)
+    save(cluster, True, [0], None)
+    results = oddspan.Results(cluster.urls[0])
+    (mesh,), (fed,) = results.rounds(), results.fed()
+    assert (mesh.fed, mesh.unreached, [*mesh.channels]) == (
+        False,
+        [f"S{n}" for n in range(0, 18, 2)],
+        ["mesh"],
+    )
+    assert (fed.fed, fed.unreached, [*fed.channels]) == (True, [f"S{n}" for n in range(1, 18, 2)], ["pier"])
+    assert [*results.late()] == []
+
+
+def test_fed_rounds_are_found_by_their_times_and_no_page_parts_those_of_one_time(cluster):
+    save(cluster, True, [5, 6, 0, 1])
+    save(cluster, True, [1], unreached=[3])
+    page = http.get(f"{cluster.urls[0]}/api/fed", params={"since_ms": START_MS + 1, "limit": 1}).json()
+    assert [each["tick"] for each in page] == [1, 1]
+    results = oddspan.Results(cluster.urls[0])
+    assert [each.tick for each in results.fed(end=minute(10))] == [0, 1, 1, 5]
+    assert [each.covered for each in results.fullest_fed()] == [9] * 4
+
+
+def test_a_fed_sensors_values_and_trend_go_on_while_the_mesh_is_down(cluster):
+    save(cluster, False, range(8))
+    save(cluster, True, range(30), DAMAGED)
+    assert [each.value for each in oddspan.Results(cluster.urls[0]).values("S1")] == [400] * 30
+    assert answered(f"{cluster.urls[0]}/api/sensor/trend?name=S1")["series"][0]["values"] == [400] * 30
+
+
+def test_the_report_counts_the_time_in_which_only_one_side_had_rounds_against_the_other(cluster):
+    save(cluster, False, range(60))
+    save(cluster, True, range(20))
+    save(cluster, True, range(20, 30), unreached=[0, 1, 2])
+    save(cluster, True, range(20, 25), in_turn=False)
+    text = words(cluster)
+    assert "Coverage of the mesh 50.00%" in text and "Coverage of the fed channels 94.44%" in text
+    save(cluster, False, range(60, 240))
+    text = words(cluster)
+    assert "Coverage of the mesh 100%" in text and "Coverage of the fed channels 47.22%" in text
+    text = words(cluster, minute(70), minute(100))
+    assert "Coverage of the mesh 100%" in text and "Coverage of the fed channels 0.00%" in text
+
+
+def test_a_report_within_an_outage_of_the_mesh_has_the_fed_alarms_of_its_own_time(cluster):
+    save(cluster, False, range(4))
+    save(cluster, True, range(20))
+    save(cluster, True, range(20, 40), DAMAGED)
+    assert "There was no alarm in this period" in words(cluster, minute(0), minute(30))
+    assert "The gravest is S1" in words(cluster, minute(0), minute(60))
+
+
+def test_a_report_tells_of_an_alarm_that_a_backlog_raised_after_its_end(cluster):
+    save(cluster, False, range(100))
+    save(cluster, True, range(10), DAMAGED)
+    assert "raised 1 alarm after its end" in words(cluster, minute(0), minute(20))
+
+
+def test_the_dashboard_shows_the_fed_channels_before_the_mesh_has_a_round_and_then_both(cluster, visit):
+    save(cluster, True, range(3), DAMAGED, unreached=[8])
+    page = visit(f"{cluster.urls[0]}/#tab=flagged&sensor=S1")
+    expect(figure(page, "Coverage, fed")).to_contain_text("8 of 9")
+    expect(figure(page, "New alarms")).to_contain_text("1")
+    expect(page.locator("#why")).to_contain_text("so this is an outlier")
+    expect(figure(page, "The mesh")).to_contain_text("No round yet")
+
+    save(cluster, False, [0], DAMAGED)
+    expect(figure(page, "Coverage, mesh")).to_contain_text("9 of 9")
+    expect(page.locator("#list a")).to_have_text(["S0", "S1"])
+    page.get_by_role("tab", name="Absent").click()
+    expect(page.locator("#list a")).to_have_text(["S17"])
+
+    cluster.feed_standstill = "no feed reaches this station"
+    expect(page.locator("#banners")).to_contain_text("The fed channels have no rounds")
+    expect(figure(page, "Coverage, fed")).to_contain_text("Unknown")
+    expect(figure(page, "Coverage, mesh")).to_contain_text("100%")
