@@ -11,7 +11,7 @@ from harness.promises.history import Peak
 MOST_REPEATS = 20
 LATE_ROUNDS = 3
 """A round is the last saved one until the next one's deadline, and a little longer in a failover."""
-UNSAVED = ("not_saving", "unsaved_raised", "saving_again")
+UNSAVED = ("not_saving", "unsaved_raised", "saving_again", "disk_filling")
 
 
 def is_saved(body):

@@ -15,6 +15,7 @@ from harness.web.helpers import answered, eventually, get, http, small_site, wit
 from harness.web.receiver import changes, handled
 from oddspan.alarms.findings import Started
 from oddspan.alarms.notes import Delivered, encode_note
+from oddspan.api.models import DiskSpace
 from oddspan.api.watch import StatusWatch
 from oddspan.history.index import AlarmIndex
 from oddspan.log.decision import LACKS_REVISION, refused
@@ -45,6 +46,32 @@ def test_the_webhook_tells_each_change_once_in_order_when_nothing_fails(tmp_path
         ("unshelved", ALARM, 14, False),
     ]
     assert hook.accepted[1]["changes"][0]["action"]["comment"] == "seen"
+
+
+def test_a_station_whose_disk_is_filling_tells_the_webhook_once_a_day(tmp_path, hook):
+    with served(small_site(tmp_path), tmp_path, stations=2, webhook=hook.url) as cluster:
+        cluster.backends[1].disk = DiskSpace(200 * 10**6, 20, True)
+        eventually(lambda: hook.accepted)
+        cluster.save(outliers=slight(4), times=3)
+        eventually(lambda: told(hook, "raised"))
+    assert [each[:2] for each in changes(hook.accepted)] == [("disk_filling", "disk-b"), ("raised", ALARM)]
+    warning, alarm = hook.accepted
+    assert "station b: its disk has 200 MB free" in warning["changes"][0]["reason"]
+    assert not warning["saved"] and warning["sequence"] < alarm["sequence"]
+
+
+def test_a_refused_warning_of_a_filling_disk_comes_again_and_counts_as_no_failure(
+    tmp_path, hook, monkeypatch
+):
+    monkeypatch.setattr(webhook, "DISK_RETRY_S", 0.05)
+    monkeypatch.setattr(stalls, "FAILING_S", 0)
+    hook.status = 422
+    with served(small_site(tmp_path), tmp_path, webhook=hook.url) as cluster:
+        cluster.backends[0].disk = DiskSpace(200 * 10**6, 20, True)
+        eventually(lambda: len(hook.refused) > 5)
+        assert "webhook" not in get(f"{cluster.urls[0]}/api/status")["stalls"]
+        hook.status = 204
+        assert eventually(lambda: told(hook, "disk_filling")) == ["disk-a"]
 
 
 def test_the_webhook_loses_nothing_through_refusals_restarts_and_failover(tmp_path, hook):

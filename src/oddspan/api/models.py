@@ -17,7 +17,7 @@ Part = Literal["rounds", "log", "alarms", "webhook"]
 ActionKind = Literal["acknowledged", "shelved", "unshelved", "reset"]
 WorksKind = Literal["works_planned", "works_ended"]
 ChangeKind = Literal["raised", "confirmed", "hidden", "cleared", "merged", ActionKind, WorksKind]
-UnsavedKind = Literal["not_saving", "unsaved_raised", "saving_again"]
+UnsavedKind = Literal["not_saving", "unsaved_raised", "saving_again", "disk_filling"]
 Position = tuple[float, float, float]
 
 PLAYED_OUT = "the readings have ended"
@@ -660,8 +660,8 @@ class Change:
     """One change of an alarm. `shelved` and `severity` are the alarm's, just after it.
 
     `escalated`: the alarm was `raised` before, and `reading` is the new one. Otherwise `reading` and
-    `sensors` are those that first raised it. The changes `not_saving`, with its `reason`, and `saving_again`
-    are about a station, and have the kind `saving`.
+    `sensors` are those that first raised it. The changes `not_saving` and `disk_filling`, each with its
+    `reason`, and `saving_again` are about a station, and have the kind `saving`.
 
     `settings` are the channel's when the reading was taken. A `cleared` that came about through a revision
     names it in `ended_by_revision`, and has the `reason` in words.

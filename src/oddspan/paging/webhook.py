@@ -8,12 +8,13 @@ that the receiver keeps refusing, or behind a flood. Those are numbered below th
 station does not know to be accepted, so a receiver that ignores old numbers never drops a saved one for them.
 """
 
+import logging
 import math
 import time
 from collections import Counter
 from collections.abc import Awaitable, Callable, Hashable
 from contextlib import aclosing, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from typing import Final
 
@@ -33,6 +34,8 @@ from oddspan.paging.refusals import HeldUpRises, Pauses
 from oddspan.runtime.process import together
 from oddspan.runtime.trouble import Trouble
 
+log = logging.getLogger(__name__)
+
 FIRST_RETRY_S: Final = 0.25
 LAST_RETRY_S: Final = 30.0
 HANDOVER_S: Final = 5.0
@@ -41,6 +44,8 @@ UNNOTED: Final = 20
 """With a backlog, progress is saved after this many deliveries. That bounds the repeats after a crash."""
 UNNOTED_S: Final = 2.0
 """Or after this long, so that no station takes a slow receiver for one that nobody tells."""
+DISK_REMINDER_S: Final = 86_400.0
+DISK_RETRY_S: Final = 600.0
 _TURN_S: Final = 0.5
 _HELD_UP: Final = "it cannot work out what to send to the webhook"
 
@@ -67,12 +72,14 @@ class Webhook:
         self._log = SavedDeliveries(pager)
         self._turn, self._pauses, self._held_up = PagingTurn(pager), Pauses(pager), HeldUpRises(pager)
         self._saved, self._again = _DeliveryLane(self._send_saved), _DeliveryLane(self._send_again)
+        self._disk = _DeliveryLane(self._warn_of_disk)
         self._lanes = (
             _DeliveryLane(self._look),
             _DeliveryLane(self._send_notice),
             self._saved,
             _DeliveryLane(self._send_new),
             self._again,
+            self._disk,
         )
         self._due: Delivery | None = None
         """The next saved delivery, if it is this station's turn."""
@@ -185,6 +192,22 @@ class Webhook:
             await self._post_unsaved([notice])
             await self._notices.accepted(notice)
         return notice is not None
+
+    async def _warn_of_disk(self) -> bool:
+        """Each station speaks for its own. It keeps no record, so the warning ends by not coming again."""
+        pager, status = self._pager, self._pager.watch.status
+        if not (status.disk and status.disk.is_low):
+            return False
+        cause = f"station {status.name}: {status.disk.warning}"
+        notice = pager.views.notice(f"disk-{status.name}", pager.watch.rounds, cause)
+        self._disk.wait(DISK_RETRY_S)
+        try:
+            await self._post_unsaved([replace(notice, change="disk_filling")])
+        except Undelivered as error:  # A receiver that does not know this change is not failing.
+            log.warning("the webhook did not take the warning of a filling disk: %s", error)
+            return False
+        self._disk.wait(DISK_REMINDER_S)
+        return True
 
     async def _send_saved(self) -> bool:
         if (due := self._due) is None:
