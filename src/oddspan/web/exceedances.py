@@ -16,7 +16,7 @@ from oddspan.exceedances.from_log import LogExceedances
 from oddspan.exceedances.register import FAULTS, FILE, Register
 from oddspan.log.database import StoreError
 from oddspan.runtime.trouble import Trouble, failed_write, lacks_room
-from oddspan.web.turns import in_turn
+from oddspan.web.turns import in_turn, lull
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -73,6 +73,7 @@ class StationExceedances:
                 is_due &= any(channel.limits for channel in self._backend.site.channels)
                 try:
                     while is_due and watch.serving and may_begin():
+                        await lull()
                         is_due = not await self._advance(lambda _: True)
                         trouble.end()
                 except (StoreError, Unavailable):

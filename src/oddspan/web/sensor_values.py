@@ -16,7 +16,7 @@ from oddspan.api.watch import StatusWatch
 from oddspan.history.histories import VALUE_BLOCK
 from oddspan.log.database import StoreError
 from oddspan.web.rendered import PAGE_BYTES
-from oddspan.web.turns import in_turn
+from oddspan.web.turns import in_turn, lull
 
 FILE: Final = "values.sqlite"
 MOST_BLOCKS: Final = 40
@@ -90,6 +90,7 @@ class SensorValues:
     async def _catch_up(self, rounds: int) -> None:
         await self.take_late()
         for block in range(await in_turn(self._columns.filed, rounds), rounds // VALUE_BLOCK):
+            await lull()
             if not await in_turn(self._columns.file, block):
                 break
 

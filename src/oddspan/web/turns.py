@@ -5,6 +5,8 @@ short slices, so clients take turns, and a slice whose client has left is droppe
 """
 
 import asyncio
+import math
+import time
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 from contextvars import ContextVar
@@ -15,11 +17,28 @@ from oddspan.runtime.threads import Threads
 T = TypeVar("T")
 Arguments = TypeVarTuple("Arguments")
 
+LULL_S: Final = 0.1
+"""A client that has not asked again for so long is done. Less lets filing in between its requests."""
+MOST_WAIT_S: Final = 3.0
+"""Filing waits no longer for a lull. More speeds up long reports, and less the filing amid them."""
 _THREAD: Final = Threads("past")
+_served_s = -math.inf
 
 
 async def in_turn(work: Callable[[*Arguments], T], *arguments: *Arguments) -> T:
-    return await asyncio.get_running_loop().run_in_executor(_THREAD, work, *arguments)
+    global _served_s
+    done = await asyncio.get_running_loop().run_in_executor(_THREAD, work, *arguments)
+    if _turn.get():
+        _served_s = time.monotonic()
+    return done
+
+
+async def lull() -> None:
+    """For work that nobody has asked for. One of its slices would otherwise precede each of a client's."""
+    latest_s = time.monotonic() + MOST_WAIT_S
+    await in_turn(time.monotonic)  # Whoever has waited for its last slice goes first.
+    while (wait_s := min(_served_s + LULL_S, latest_s) - time.monotonic()) > 0:
+        await asyncio.sleep(wait_s)
 
 
 class RouteTurn:
