@@ -11,6 +11,7 @@ from harness.archives import FIRST_BLOCK, time_of
 from harness.creeping import CHANNELS, FIRST_DAY, damaged_months, rising_day, sound_months
 from harness.processes import kill, until
 from harness.sites import write_site
+from oddspan.cli import tuning
 from oddspan.site.load import load_site
 
 
@@ -38,6 +39,22 @@ def test_a_backtest_raises_each_drift_on_its_day(tmp_path, seed):
     months.values[:], months.celsius[:] = months.values.round(1), months.celsius.round(1)
     results = oddspan.run(recorded_site(tmp_path / "site", months), tmp_path / "out", no_radio=True)
     assert risen(results) == {sensor: rising_day(months, sensor) for sensor in months.damaged}
+
+
+def test_calibrate_makes_no_baseline_of_a_level_that_has_an_active_drift_alarm(tmp_path, capsys):
+    months = sound_months(0, 6, 45)
+    months.values[6 * 33 :, 2] += 20
+    oddspan.run(folder := recorded_site(tmp_path / "site", months), tmp_path / "out", no_radio=True)
+
+    def fitted(**period):
+        tuning.calibrate(folder, out := tmp_path / "fitted.csv", source=str(tmp_path / "out"), **period)
+        return [bool(each) for each in pl.read_csv(out)["zero"]], capsys.readouterr().out
+
+    has_zero, said = fitted()
+    assert (
+        has_zero == [sensor != 2 for sensor in range(6)] and "active drift alarm" in said and ": S2." in said
+    )
+    assert fitted(sound_to=f"{time_of(FIRST_BLOCK + 6 * 30):%F}")[0] == [True] * 6
 
 
 def test_a_run_over_the_radio_ends_only_once_its_last_day_is_checked(tmp_path):

@@ -7,6 +7,7 @@ from typing import Final
 
 import numpy as np
 import polars as pl
+from numpy.typing import ArrayLike, NDArray
 
 from oddspan.api.archive import ArchiveQuery
 from oddspan.api.models import Revision
@@ -55,9 +56,10 @@ class SavedPeriod:
     def words(self) -> str:
         return "the archive's medians from {:%F %H:%M} to {:%F %H:%M} UTC".format(*self._ends)
 
-    def medians(self, channels: list[int]) -> SavedMedians:
+    def medians(self, channels: list[int], without: ArrayLike = ()) -> SavedMedians:
         """Of the sensors that the folder has in these channels."""
         sensors = np.flatnonzero(np.isin(self._site.channel_of, channels))
+        sensors = sensors[~np.isin(sensors, without)]
         columns = {self._site.names[sensor]: column for column, sensor in enumerate(sensors.tolist())}
         rows, times = (
             self._rows.filter(pl.col("sensor").is_in([*columns])),
@@ -129,6 +131,25 @@ class SavedPeriod:
         )
         subtracted = (rows["value"] - rows["rest"]).filter(own)
         return np.allclose(subtracted, expected, 0, site.channels[index].resolution / 2)
+
+
+def drifting(results: Results, site: Site) -> NDArray[np.int64]:
+    """The folder's sensors that have an active drift alarm."""
+    active = [each for each in results.alarms() if each.kind == "drift" and each.cleared is None]
+    if not (active and (layout := results.layout(results.revisions()[-1].revision))):
+        return np.zeros(0, np.int64)
+    # An event names more sensors than its alarm.
+    events = (
+        each
+        for alarm in active
+        for each in results.events(range(alarm.raised_round, alarm.raised_round + 1))
+        if each.alarm == alarm.id
+    )
+    numbers = {number for each in events for number in members(each.sensors.ranges)}
+    found = site.named(
+        [name for number, name in zip(layout.numbers, layout.names, strict=True) if number in numbers]
+    )
+    return found[np.isin(found, np.arange(site.sensors))]
 
 
 def advice_lines(site: Site, index: int, advice: SavedAdvice | None) -> Iterator[str]:

@@ -60,7 +60,7 @@ def calibrate(
     import numpy as np
     from rich.console import Console
 
-    from oddspan.cli.archived import SavedPeriod
+    from oddspan.cli.archived import SavedPeriod, drifting
     from oddspan.cli.learned import learned_lines
     from oddspan.readings.roster import Index
     from oddspan.results import Results
@@ -83,17 +83,29 @@ def calibrate(
         notices = site.check()
         results = Results(source, token=token) if source else None
         revisions = results.revisions() if results and not (sound_from or sound_to) else []
+        unsound = drifting(results, site) if results and revisions else np.zeros(0, np.int64)
         if results and any(each.learning or each.learned for each in revisions):
             sensors, lines, basis = learned_lines(results, site, channels)
-            fits = calibration.fits_of(site, sensors, lines)
+            is_sound = ~np.isin(sensors, unsound)
+            fits = calibration.fits_of(site, sensors[is_sound], lines.where(is_sound))
         elif results:
             period = SavedPeriod(results, site, sound_from, sound_to)
-            fits, basis = calibrate_saved(site, period.medians(channels)), f"Fitted to {period.words}."
+            fits, basis = (
+                calibrate_saved(site, period.medians(channels, unsound)),
+                f"Fitted to {period.words}.",
+            )
         else:
             rounds = _sound_rounds(site, sound_from, sound_to, site.rounds - 1) or range(site.rounds)
             fits = calibration.calibrate(site, rounds, channels)
             basis = f"Fitted to rounds {rounds[0]:,} to {rounds[-1]:,}: {_hours_words(site, rounds, fits)}."
             basis += _shorter_periods(site, np.flatnonzero(np.isin(site.channel_of, channels)), rounds)
+        if names_left := listed(
+            unsound[np.isin(site.channel_of[unsound], channels)].tolist(), site.names, NAMED
+        ):
+            basis += (
+                "\nThese have an active drift alarm, and keep their baselines until you reset it or name a"
+                f" sound period: {names_left}."
+            )
         if not any(len(fit.sensors) for fit in fits):
             raise UserError(f"there is nothing to go by in these channels. {basis}")
         calibration.write_roster(site, fits, out)
