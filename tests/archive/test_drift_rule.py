@@ -70,6 +70,24 @@ def test_a_logger_that_uploads_once_a_month_raises_the_same_alarms(checks):
     assert checks.found.keys() & slow
 
 
+def test_days_that_come_again_after_a_restore_are_judged_though_the_days_check_is_over(checks):
+    months = sound_months(0, SENSORS, 70)
+    months.values[6 * 60 :, 0] += 20
+    checks.live(months, range(55))
+    checks.take(70, months.batch(range(65, 70)))
+    checks.take(70, months.batch(range(55, 65)))
+    assert checks.found == {0: 66}
+
+
+def test_medians_that_come_at_a_meshs_usual_pace_wait_for_the_next_days_check(checks):
+    months = sound_months(0, SENSORS, 70)
+    checks.live(months, range(68))
+    checks.take(70, months.batch(range(68, 70), range(12)))
+    notes = len(checks.notes)
+    checks.take(70, months.batch(range(68, 70), range(12, SENSORS)))
+    assert len(checks.notes) == notes + 1
+
+
 def test_a_run_goes_on_across_a_long_gap(checks):
     months = sound_months(0, SENSORS, 130)
     months.values[6 * 60 :, 0] += 20

@@ -29,6 +29,8 @@ PAST_DAYS: Final = 364
 SKIPPED_DAYS: Final = 14
 """Fewer let a line follow the damage before it has lasted for `drift_days`."""
 LEAST_DAYS: Final = 14
+USUAL_DELAY_DAYS: Final = 2
+"""Medians that are later than a mesh's are judged at once. With less, a mesh would be checked all day."""
 MOST_DRIFTS: Final = 10_000
 """Of one check, which must fit in a note. Further sensors rise on the next day."""
 _SENSORS_AT_ONCE: Final = 256
@@ -53,7 +55,7 @@ class _Pasts(NamedTuple):
 
 
 def due_days(store: ArchiveStore, site: Site, now_ms: int) -> range | None:
-    """The days that the next check judges, once medians have completed a further one.
+    """The days that the next check judges, once medians have completed a further one, or have come late.
 
     `site` and `now_ms` are those of the last round, as no median with a wrong date may put the checks off.
     """
@@ -64,11 +66,11 @@ def due_days(store: ArchiveStore, site: Site, now_ms: int) -> range | None:
         return None
     today = min(max(each.last + 1 for each in notes) // DAY_BLOCKS, tomorrow)
     first = min(each.first for each in notes) // DAY_BLOCKS
-    if last:
+    if last and today <= last.today <= tomorrow:
+        today = last.today if first < last.today - USUAL_DELAY_DAYS else first
+    elif last:
         first = min(first, last.today)
-    if first >= today or (last and today <= last.today <= tomorrow):
-        return None
-    return range(max(first, today - PAST_DAYS), today)
+    return range(max(first, today - PAST_DAYS), today) if first < today else None
 
 
 class DriftRule:
