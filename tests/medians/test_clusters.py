@@ -5,6 +5,7 @@ from datetime import UTC, datetime
 
 import pytest
 
+from harness.deployment import HOST, Deployment
 from harness.medians import FOUR_HOURS_S, Truth, weathered_site
 from harness.processes import kill, oddspan, until
 from harness.sites import edit_site, random_site, with_cells
@@ -51,6 +52,21 @@ def test_readings_without_times_go_by_the_times_of_their_rounds(tmp_path, proces
     times_s = [datetime.fromisoformat(each["time"]).timestamp() for each in rounds]
     truth = Truth(values, [[float("nan")] * 6] * 260, times_s)
     until(lambda: archived(url) == wanted(truth, 6))
+
+
+def test_a_host_that_is_stopped_and_started_costs_no_block_whose_rounds_are_all_complete(tmp_path, processes):
+    site, truth = weathered_site(
+        tmp_path / "site", 6, 150, start=START, interval_s=120, shape="star", round_seconds=120, loss=0
+    )
+    cluster = Deployment(tmp_path, processes, site, "ab", speed=3000)
+    until(lambda: cluster.status().get("last_saved"))
+    cluster.stop(HOST)
+    cluster.start(HOST)
+    rounds, true = processes.rounds(cluster.url(), at_least=150), wanted(truth, 6)
+    found = until(lambda: (own := archived(cluster.url())).keys() == true.keys() and own)
+    for key in true:
+        is_whole = all(rounds[number]["status"] == "complete" for number in truth.rounds[key[1]])
+        assert found[key] == true[key] or (found[key] in [("restarted",), ("no_clock",)] and not is_whole)
 
 
 @pytest.mark.parametrize(("seed", "interval_s", "rounds"), [(1, 3600, 500), (2, 120, 1100)])

@@ -13,7 +13,7 @@ from oddspan.errors import DecodeError
 from oddspan.medians.rule import MOST_STEPS
 from oddspan.mesh.downlink import Heading
 from oddspan.mesh.median_notes import DailyTurns, MedianRun, SensorMedian, order_for
-from oddspan.mesh.medians import MedianFlash, MedianKeeper
+from oddspan.mesh.medians import MedianFlash, MedianKeeper, OpenBlock
 from oddspan.mesh.memory import HISTORY_BYTES
 from oddspan.mesh.recorder import Recorder
 from oddspan.mesh.updates import Update
@@ -48,6 +48,21 @@ class Rig:
     def answer(self, after):
         assert self.keeper.order([5, order_for(after)]) == [5]
         return MedianRun.decode(self.keeper.note(0, 1))
+
+
+@pytest.mark.parametrize("stop", [3, 129, 300, 478])
+@pytest.mark.parametrize(
+    ("back", "change", "is_whole"), [(0, 0, True), (1, 0, True), (1, 9, False), (2, 0, False), (-1, 0, False)]
+)
+def test_a_saved_open_block_goes_on_only_if_no_reading_is_lost_or_changed(stop, back, change, is_whole):
+    rig, values = Rig(), np.random.default_rng(stop).normal(0, 300, 960).round()
+    rig.take(0, values[: 480 + stop])
+    saved = msgspec.msgpack.decode(msgspec.msgpack.encode(rig.keeper.dump()), type=OpenBlock)
+    rig.reboot()
+    rig.keeper.load(saved)
+    first = 480 + stop - back
+    rig.take(first, [*(values[first:] + change), 0])
+    assert rig.found[1] == (median(values[480:]) if is_whole else "NO_CLOCK")
 
 
 @pytest.mark.parametrize(("seconds", "scatter"), [(1, 40), (10, 100), (30, 300), (120, 10**6)])

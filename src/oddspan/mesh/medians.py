@@ -38,8 +38,11 @@ class StepCounts:
 
     __slots__ = ("_fresh", "_packed")
 
-    def __init__(self) -> None:
-        self._fresh, self._packed = array("i"), b""
+    def __init__(self, fresh: bytes = b"", packed: bytes = b"") -> None:
+        self._fresh, self._packed = array("i", fresh), packed
+
+    def dump(self) -> tuple[bytes, bytes]:
+        return self._fresh.tobytes(), self._packed
 
     @property
     def size(self) -> int:
@@ -81,8 +84,30 @@ class MedianFlash(Struct, array_like=True):
     """The block in which it first sampled."""
 
 
+class OpenBlock(Struct, array_like=True):
+    """A `MedianKeeper`'s RAM. Only the simulator saves it, as its own restart cuts no sensor's power."""
+
+    next: int
+    block: int
+    versions: tuple[int, int] | None
+    values: tuple[bytes, bytes]
+    celsius: tuple[bytes, bytes]
+    last: tuple[float, float]
+
+
 class MedianKeeper:
-    __slots__ = ("_block", "_celsius", "_flash", "_next", "_order", "_turn", "_turns", "_values", "_versions")
+    __slots__ = (
+        "_block",
+        "_celsius",
+        "_flash",
+        "_last",
+        "_next",
+        "_order",
+        "_turn",
+        "_turns",
+        "_values",
+        "_versions",
+    )
 
     def __init__(self, flash: MedianFlash, round_slots: int) -> None:
         self._flash, self._turns = flash, DailyTurns.of(round_slots)
@@ -91,6 +116,8 @@ class MedianKeeper:
         self._versions: tuple[int, int] | None = None
         """The first and the last under which it has read the open block. None if that has its row."""
         self._values, self._celsius = StepCounts(), StepCounts()
+        self._last = 0.0, 0.0
+        """Its value and temperature in that round."""
         self._turn = -1
         self._order: int | None = None
 
@@ -98,6 +125,14 @@ class MedianKeeper:
     def size(self) -> int:
         """In bytes."""
         return self._values.size + self._celsius.size + _MEDIAN_BYTES * len(self._flash.medians)
+
+    def dump(self) -> OpenBlock | None:
+        counts = self._values.dump(), self._celsius.dump()
+        return OpenBlock(self._next, self._block, self._versions, *counts, self._last) if self._next else None
+
+    def load(self, own: OpenBlock) -> None:
+        self._next, self._block, self._versions, self._last = own.next, own.block, own.versions, own.last
+        self._values, self._celsius = StepCounts(*own.values), StepCounts(*own.celsius)
 
     def take(
         self, value: float, celsius: float, blocks: RoundBlocks, calibration: Calibration | None
@@ -109,8 +144,11 @@ class MedianKeeper:
         )
         is_next = number == self._next and before == self._block
         if not (is_next and block == before and number):
+            is_replayed = (number + 1, block) == (self._next, self._block)
+            if is_replayed and np.array_equal((value, celsius), self._last, equal_nan=True):
+                return
             self._begin(blocks, version, is_whole=is_next or not number)
-        self._next, self._block = number + 1, block
+        self._next, self._block, self._last = number + 1, block, (value, celsius)
         if not (step and self._versions):
             return
         if version != self._versions[1]:

@@ -22,6 +22,7 @@ from oddspan.medians.outbox import MedianOutbox
 from oddspan.medians.rule import CELSIUS_STEP, in_unit
 from oddspan.mesh.config.versions import revisions_made
 from oddspan.mesh.median_notes import DAY_BLOCKS, KEPT_BLOCKS, MedianRun, SensorMedian
+from oddspan.mesh.medians import MedianKeeper, OpenBlock
 from oddspan.mesh.sensor import Sensor
 from oddspan.protocol.medians import BLOCK_MS, MedianBatch, MedianGap, MedianRow, RoundBlocks, in_batches
 from oddspan.protocol.radio import Firmware
@@ -41,6 +42,8 @@ class KeptMedians(Struct, frozen=True):
 
     batches: list[MedianBatch] = []
     begun: list[int] = []
+    open: dict[int, OpenBlock] = {}
+    """By sensor, only from a host that was stopped in good order. They take about 1 KB each."""
 
 
 class HostMedians:
@@ -55,9 +58,12 @@ class HostMedians:
         self.outbox, self.rows = MedianOutbox(kept.batches), list[MedianRow]()
         self.begun = [*kept.begun]
         """By revision, the block in which it came into force."""
+        self.open = {**kept.open}
 
     def kept(self) -> KeptMedians:
-        return KeptMedians([*self.outbox.batches.values(), *in_batches(self.rows)], [*self.begun])
+        return KeptMedians(
+            [*self.outbox.batches.values(), *in_batches(self.rows)], [*self.begun], {**self.open}
+        )
 
     def cut_batches(self) -> None:
         self.outbox.add(in_batches(self.rows))
@@ -77,6 +83,11 @@ class SiteMedians:
         begun += [blocks.block if begun and blocks else _LONG_AGO] * (site.revision + 1 - len(begun))
         if not blocks:
             return None
+        if saved := self._host.open:
+            powered, self._host.open = [*powered], {}
+            for sensor, keeper in _keepers(powered):
+                if sensor in saved and saved[sensor].next - number in (0, 1):
+                    keeper.load(saved[sensor])
         if site.interval_s > site.round_seconds and blocks.before // DAY_BLOCKS != blocks.block // DAY_BLOCKS:
             self.read_out(powered, is_last=False)
         elif not number % BATCH_ROUNDS:
@@ -100,11 +111,13 @@ class SiteMedians:
         self._add({sensor: MedianRun.decode(body) for sensor, body in message.medians.items()}, rank=1)
         return structs.replace(message, medians={})
 
+    def keep_open(self, sensors: Iterable[tuple[int, Firmware]]) -> None:
+        """For the host's last checkpoint."""
+        self._host.open |= {sensor: own for sensor, keeper in _keepers(sensors) if (own := keeper.dump())}
+
     def read_out(self, sensors: Iterable[tuple[int, Firmware]], is_last: bool) -> None:
         """A block that the readings' end cuts short ranks low, as a next download may add to it."""
-        found = {
-            n: each.medians.read_out() for n, each in sensors if isinstance(each, Sensor) and each.medians
-        }
+        found = {sensor: keeper.read_out() for sensor, keeper in _keepers(sensors)}
         self._add({sensor: note for sensor, (note, _) in found.items()}, rank=1)
         if is_last:
             self._add({sensor: MedianRun([last]) for sensor, (_, last) in found.items() if last}, rank=0)
@@ -142,6 +155,10 @@ class SiteMedians:
                 else:
                     row = _row(sensor, median._replace(gap=MedianGap.REVISED), spanned[0], step, 0)
                 self._host.rows.append(row)
+
+
+def _keepers(sensors: Iterable[tuple[int, Firmware]]) -> Iterator[tuple[int, MedianKeeper]]:
+    return ((number, each.medians) for number, each in sensors if isinstance(each, Sensor) and each.medians)
 
 
 def _with_skipped(note: MedianRun, rank: int) -> Iterator[tuple[SensorMedian, int]]:

@@ -188,6 +188,10 @@ class Medium:
     def flash(self) -> dict[int, bytes]:
         return {n: node.firmware.flash() if node.firmware else node.flash for n, node in self._nodes.items()}
 
+    def keep_open_blocks(self) -> None:
+        if medians := self.world.medians:
+            medians.keep_open((node.number, node.firmware) for node in self._sensors if node.firmware)
+
     def _power_up(self, installed: bool) -> None:
         self._rig()
         for node in self._nodes.values():

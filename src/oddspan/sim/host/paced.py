@@ -301,6 +301,7 @@ class PacedHost(Host):
             if self._saving:
                 await asyncio.wait([self._saving])
             if self._running and self._medium.now:
+                self._medium.keep_open_blocks()
                 self._checkpoints.save(self._snapshot())
 
     @property
