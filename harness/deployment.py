@@ -4,7 +4,7 @@ import shutil
 
 from harness.processes import oddspan, until
 from oddspan.launch.ports import Ports
-from oddspan.net.config import load_cluster
+from oddspan.net.config import FEED, load_cluster
 
 HOST = "host-0"
 NEVER_S = 10**9
@@ -50,6 +50,11 @@ class Deployment:
         self.file.write_text(self._head + "".join(lines))
         self.stations, self._cluster = stations, load_cluster(self.file)
 
+    def admit_a_feed(self):
+        self._head += "feed = true\n"
+        self.file.write_text("feed = true\n" + self.file.read_text())
+        self.do("keys")
+
     def _address(self):
         return f'"{self._ports.prefer("127.0.0.1")}"'
 
@@ -69,7 +74,7 @@ class Deployment:
 
     def start(self, *names):
         for name in names:
-            role = ("host", "--index", 0) if name == HOST else ("station", "--name", name)
+            role = {HOST: ("host", "--index", 0), FEED: ("feed",)}.get(name, ("station", "--name", name))
             self.running[name] = self.processes.start(*role, "--cluster", self.file)
 
     def stop(self, *names):

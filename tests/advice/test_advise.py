@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 
 from harness.sites import random_mesh, random_readings, random_site, write_site
+from harness.two_sides import HANGERS, add_fed_channel
 from oddspan.advice.lives import ERROR
 from oddspan.advice.remedies import Adviser
 from oddspan.advice.trial import trials_of
@@ -98,6 +99,19 @@ def test_dear_sampling_is_left_to_larger_batteries(tmp_path, capsys):
     mah = int(re.search(r"capacity_mah = (\d+)", said)[1])
     (trial,) = trials_of(random_site(tmp_path / "more", "star", 20, channels=channels, capacity_mah=mah))
     assert 3.75 <= trial.lives.years < 3.9
+
+
+def test_fed_sensors_need_no_path_and_lend_none(tmp_path, capsys):
+    """They stand in the gap that parts S3 from the mesh."""
+    places = np.array([[0, 0, 0], [-5, 0, 0], [-5, 5, 0], [30, 0, 0], [-9, 0, 0]], float)
+    site = write_site(tmp_path / "site", random_readings(4, 20), [], positions=places)
+    (site.folder / "links.csv").unlink()
+    add_fed_channel(site.folder, "[radio]\nrange_m = 20\nloss = 0.05\n")
+    advise(site.folder, years=0.1, out=tmp_path / "advice")
+    said = capsys.readouterr().out
+    assert re.findall(r"Gap of (.*?)\.", said) == ["30 m between S0 and S3"]
+    for _, _, mended in taken(said, tmp_path):
+        assert not mended.stranded.any() and not len(mended.links(mended.named(HANGERS)).a)
 
 
 def test_advice_is_never_written_over_a_folder_in_use(tmp_path):

@@ -7,11 +7,14 @@ from datetime import UTC, datetime, timedelta
 import numpy as np
 
 import oddspan as api
+from harness.deployment import HOST, Deployment
 from harness.feeds import append
 from harness.processes import assert_refused, kill, oddspan, until
 from harness.side_trials import two_sided
-from harness.sites import random_site
-from harness.two_sides import HANGERS, PierLogger, add_fed_channel, two_sided_site
+from harness.sites import edit_site, random_site
+from harness.two_sides import HANGERS, SOURCE, PierLogger, add_fed_channel, two_sided_site
+from oddspan.net.config import FEED
+from oddspan.site.load import load_site
 
 
 def test_either_side_alarms_while_the_other_is_down_and_a_new_feed_judges_nothing_twice(tmp_path, processes):
@@ -55,6 +58,66 @@ def test_either_side_alarms_while_the_other_is_down_and_a_new_feed_judges_nothin
 
     append(logger.path, f"time,S1\n{logger.stamp(40)},5\n")
     until(lambda: "whose channel strain is on the mesh" in (status()["warning"] or ""))
+
+
+def test_a_running_mesh_gains_a_feed_whose_rounds_outlast_the_site_and_then_takes_its_channel(
+    tmp_path, processes
+):
+    site = random_site(tmp_path / "site", "disc", 12, readings=np.full((2000, 12), 600), round_seconds=2)
+    cluster = Deployment(tmp_path, processes, site, "ab", speed=1)
+
+    def get(name, path):
+        return (answer := processes.http.get(f"{cluster.url(name)}/api/{path}")).is_success and answer.json()
+
+    def revise(name):
+        return oddspan("revise", site.folder, "--to", cluster.url(name), "--yes")
+
+    def alarms(name):
+        listed = (get(name, "alarms") or {"alarms": ()})["alarms"]
+        return {(x["reading"]["sensor"], x["fed"], x["resettable"]) for x in listed if x["reading"]}
+
+    def has_fed(name, count):
+        until(lambda: cluster.status(name).get("fed") == count and get(name, "fed"))
+        return logger.covered(until(lambda: get(name, "fed"))) == {n: [8] for n in range(count)}
+
+    processes.rounds(cluster.url(), 1)
+    add_fed_channel(site.folder, "[feed]\nround_seconds = 600\n")
+    assert_refused(revise("a"), "feed = true")
+    cluster.edit("ab", copies="x")
+    cluster.admit_a_feed()
+    cluster.stop(*"ab")
+    cluster.start(*"abx")
+    until(lambda: cluster.status().get("saving"))
+    assert (done := revise("a")).returncode == 0, done.stderr
+    logger = PierLogger(load_site(site.folder), time.time() // 600 * 600 - 12 * 600, overloads=range(6, 99))
+    append(logger.path, logger.header + logger.lines(range(6)))
+    cluster.start(FEED)
+    assert has_fed("x", 6)
+
+    cluster.stop("x")
+    append(logger.path, logger.lines(range(6, 12)))
+    assert has_fed("a", 12)
+    logger.path.unlink()
+    cluster.lose(*"ab")
+    cluster.kill(HOST, FEED)
+    cluster.edit("xy")
+    cluster.do("keys")
+    cluster.do("promote", "x", "--yes")
+    cluster.start(*"xy", FEED)
+    assert has_fed("y", 12)
+    until(lambda: alarms("y") == {("H4", True, False)})
+
+    cluster.stop(FEED)
+    links = [{"a": name, "b": "G0", "loss": 0.01} for name in HANGERS]
+    toml = {"fed = true\n": "", SOURCE: "", "[feed]\nround_seconds = 600\n": ""}
+    edit_site(site.folder, site.folder, toml=toml, links=lambda rows: rows + links)
+    rows = (f"{n}{',600' * 19},900\n" for n in range(2000))
+    names = ",".join([*site.names[:12], *HANGERS[:3], *HANGERS[4:], "H4"])
+    (site.folder / "readings.csv").write_text(f"round,{names}\n{''.join(rows)}")
+    assert (done := revise("y")).returncode == 0, done.stderr
+    cluster.start(HOST)
+    until(lambda: alarms("y") == {("H4", True, True), ("H4", False, False)})
+    assert cluster.status("y")["feed_standstill"] is None
 
 
 def test_up_refuses_a_feed_for_a_mesh_without_fed_channels_and_fed_channels_without_a_source(tmp_path):

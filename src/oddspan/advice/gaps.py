@@ -40,12 +40,16 @@ def reach_of_radios(site: TableSite) -> tuple[float, float]:
 
 def bridge(site: TableSite) -> tuple[TableSite, list[BridgedGap]]:
     gaps, (reach_m, loss) = list[BridgedGap](), reach_of_radios(site)
-    while (site.home < 0).any() and len(gaps) < MOST_GAPS:
+    while site.stranded.any() and len(gaps) < MOST_GAPS:
         nodes, names = np.arange(len(site.names)), set(site.names)
-        places, cut_off = site.positions(nodes), site.home_of(nodes) < 0
-        widths, nearest = KDTree(places[~cut_off]).query(places[cut_off])
+        places, joined, cut_off = (
+            site.positions(nodes),
+            nodes[site.home_of(nodes) >= 0],
+            np.flatnonzero(site.stranded),
+        )
+        widths, nearest = KDTree(places[joined]).query(places[cut_off])
         first = int(np.argmin(widths))
-        near, far = int(nodes[~cut_off][np.asarray(nearest)[first]]), int(nodes[cut_off][first])
+        near, far = int(joined[np.asarray(nearest)[first]]), int(cut_off[first])
         island, metres = _island(site, far), float(np.min(widths))
         ends = site.names[near], site.names[far]
         if (relays := max(1, ceil(metres / reach_m / _SPACING) - 1)) > _MOST_RELAYS:
@@ -62,7 +66,7 @@ def bridge(site: TableSite) -> tuple[TableSite, list[BridgedGap]]:
 
 
 def _island(site: TableSite, sensor: int) -> Ints:
-    links, size = site.links(np.flatnonzero(site.home < 0)), len(site.names)
+    links, size = site.links(np.flatnonzero(site.stranded)), len(site.names)
     a, b, loss = links.where(links.loss < 1)
     parts = connected_components(csr_array((np.ones(len(loss)), (a, b)), (size, size)), directed=False)[1]
     return np.flatnonzero(parts == parts[sensor])
@@ -74,6 +78,6 @@ def _placed(
     """Where the site has a survey, the radio is taken to hear only these peers."""
     heard = np.array(peers)
     if "links.csv" not in site.paths:
-        metres = np.linalg.norm(site.positions(np.arange(len(site.names))) - place, axis=1)
-        heard = np.flatnonzero(metres <= reach_m)
+        metres = np.linalg.norm(site.positions(nodes := np.arange(len(site.names))) - place, axis=1)
+        heard = np.flatnonzero((metres <= reach_m) & ~site.is_fed(nodes))
     return with_radio(site, place, heard, np.full(len(heard), loss), is_gateway)

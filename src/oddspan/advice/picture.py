@@ -42,7 +42,7 @@ def picture(site: Site, layouts: Mapping[str, Remedy]) -> str:
             {
                 "title": title,
                 "bands": [[at[n] for n in lives.sensors[order[bands == b]]] for b in range(len(_COLOURS))],
-                "unreached": [at[node] for node in np.flatnonzero(own.home < 0)[:_MOST_DOTS]],
+                "unreached": [at[node] for node in np.flatnonzero(own.stranded)[:_MOST_DOTS]],
                 "marks": [
                     (kind, own.names[n], n in gateways, *at[n]) for kind, nodes in kinds for n in nodes
                 ],

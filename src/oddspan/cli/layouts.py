@@ -136,8 +136,8 @@ def advise(
         for gap in gaps:
             print(f"Gap of {gap.metres:,.0f} m between {gap.near} and {gap.far}.", end=" ")
             print(f"Sensors beyond it: {gap.sensors:,}. Add {', '.join(gap.radios)}.")
-        if (joined.home < 0).any():
-            print(f"Still without a path, until you ask again: {some(joined.names, joined.home < 0)}")
+        if joined.stranded.any():
+            print(f"Still without a path, until you ask again: {some(joined.names, joined.stranded)}")
         if gaps:
             start = adviser.judged(joined)
             layouts[_propose(site, start, "Bridge the gaps", out / "gaps")] = start

@@ -108,7 +108,7 @@ class Copy:
         def writer(file: IO[bytes]) -> "SpoolWriter":
             return SpoolWriter(source(), roster, settings, file, within)
 
-        steps = [(channel.name, channel.resolution) for channel in settings.channels]
+        steps = [(channel.name, channel.resolution, channel.fed) for channel in settings.channels]
         key = (
             settings.round_slots,
             gauges.manner,

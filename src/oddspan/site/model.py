@@ -587,6 +587,11 @@ class Site(ABC):
         identity = self.round_slots, queries, self._roster_identity()
         return hashlib.sha256(ascii(identity).encode()).hexdigest()[:32]
 
+    @property
+    def stranded(self) -> NDArray[np.bool_]:
+        """By sensor, whether it needs a path to a gateway and has none."""
+        return np.asarray((self.home < 0) & ~self.is_fed(np.arange(self.sensors)))
+
     def home_of(self, nodes: ArrayLike) -> NDArray[np.int64]:
         """The gateway row of each node. A gateway is its own home."""
         return np.concatenate([self.home, np.arange(self.gateways)], dtype=np.int64)[

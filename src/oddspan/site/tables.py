@@ -301,8 +301,8 @@ class TableSite(Site):
 
     def _mesh_notices(self) -> list[str]:
         notices = [f"{self.paths.get('links.csv', 'links.csv')}: {each}" for each in self._mesh("notices")[0]]
-        if (stranded := (self.home < 0) & ~self.is_fed(np.arange(self.sensors))).any():
-            notices.append(f"sensors with no path to a gateway: {some(self.names, stranded)}")
+        if self.stranded.any():
+            notices.append(f"sensors with no path to a gateway: {some(self.names, self.stranded)}")
         hops = round(self.raw_bytes(np.arange(self.sensors)).max() / float(hop_bytes(np.array(0.0))))
         depth = f"the furthest sensor is {hops} hops out, retries included"
         if hops > limits.ROOMY_HOPS:
