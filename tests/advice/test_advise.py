@@ -10,6 +10,7 @@ import pytest
 
 from harness.sites import random_mesh, random_readings, random_site, write_site
 from harness.two_sides import HANGERS, add_fed_channel
+from oddspan.advice.gaps import bridge
 from oddspan.advice.lives import ERROR
 from oddspan.advice.remedies import Adviser
 from oddspan.advice.trial import trials_of
@@ -58,13 +59,13 @@ def test_each_proposals_tables_load_as_the_layout_that_it_describes(tmp_path, ca
     site = drawn_site(tmp_path / "my site", seed)
     before = {path: path.read_bytes() for path in site.folder.iterdir()}
     advise(site.folder, out=tmp_path / "advice")
-    proposals, trials = list(taken(capsys.readouterr().out, tmp_path)), trials_of(site)
+    proposals, trials = list(taken(capsys.readouterr().out, tmp_path)), trials_of(bridge(site)[0])
     assert before == {path: path.read_bytes() for path in site.folder.iterdir()}
     assert proposals and ("gaps" in [kind for kind, *_ in proposals]) == (site.home < 0).any()
     for _, life, mended in proposals:
         assert mended.check() is not None and (mended.home >= 0).all()
         assert mended.names[: site.sensors] == site.names[: site.sensors]
-        lives = Adviser(site, trials, print).judged(mended).lives
+        lives = Adviser(bridge(site)[0], trials, print).judged(mended).lives
         assert life_words(lives.charges_uc().max(), site) == life
         for path, content in before.items():
             assert (mended.folder / path.name).read_bytes().count(b"kept, as") == content.count(b"kept, as")

@@ -13,7 +13,7 @@ from oddspan.settings.schema import MAINS_MAH
 from oddspan.site.links import Links
 from oddspan.site.model import Site
 from oddspan.site.rewriting import places_of, spelt, table_of, write_over, write_sensors
-from oddspan.site.tables import TableSite
+from oddspan.site.tables import AlteredSite, TableSite
 
 
 def links_of(site: Site, node: int) -> tuple[Ints, Floats]:
@@ -24,7 +24,7 @@ def links_of(site: Site, node: int) -> tuple[Ints, Floats]:
 
 def with_power(site: TableSite, sensors: list[int]) -> TableSite:
     roster = replace(site.listed, own_mah=site.listed.own_mah | dict.fromkeys(sensors, MAINS_MAH))
-    return site.altered(roster, site.links(np.arange(len(site.names))))
+    return AlteredSite(site, roster, site.links(np.arange(len(site.names))))
 
 
 def with_twin(site: TableSite, sensor: int, is_gateway: bool) -> TableSite:
@@ -56,7 +56,7 @@ def with_radio(site: TableSite, place: Floats, peers: Ints, loss: Floats, is_gat
     )
     a, b = np.append(a, np.minimum(peers, node)), np.append(b, np.maximum(peers, node))
     order = np.lexsort((b, a))
-    return site.altered(roster, Links(a[order], b[order], np.append(losses, loss)[order]))
+    return AlteredSite(site, roster, Links(a[order], b[order], np.append(losses, loss)[order]))
 
 
 def added(site: Site, before: Site) -> tuple[Ints, Ints, list[int]]:

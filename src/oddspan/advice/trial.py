@@ -4,8 +4,8 @@ A formula could not see a query's second pass or a deep mesh's late rounds, and 
 change of the protocol.
 
 It begins after the first census. That, and the installer's wary schedule, cost far more than a lasting round.
-Where links fade, the lasting schedule depends on what the mesh measures, so there it plays all of the start
-as its warm-up.
+Where links fade, the lasting schedule depends on what the mesh measures, so a small site plays the whole
+start as its warm-up. A large one has no time for that, and is installed as if it had met the fades.
 """
 
 from collections.abc import Callable, Iterator
@@ -33,8 +33,6 @@ _FEWEST_ROUNDS: Final = 13
 _MOST_ROUNDS: Final = 60
 _READINGS: Final = 42_000
 """Sensors times rounds, in all trials. A small site is quicker, and needs more rounds to even out."""
-_STEADY_ROUNDS: Final = 24
-"""Fades make rounds uneven, and so do clocks that lose step. A trial of either measures at least so many."""
 _SETTLING_ROUNDS: Final = 8
 """A trial's warm-up. The first plans have wide margins, and can cost the trunk four times as much."""
 _START_ROUNDS: Final = 50
@@ -106,8 +104,7 @@ def trials_of(site: Site) -> list[MeshTrial]:
         if row not in wired and sensors < _MOST_SENSORS and len(rows) < _MOST_MESHES:
             rows.append(row)
             sensors += len(site.members(row))
-    fewest = _STEADY_ROUNDS if site.burst_slots or site.drift_ppm > DRIFT_PPM else _FEWEST_ROUNDS
-    trials, rounds = [], int(np.clip(_READINGS / max(1, sensors), fewest, _MOST_ROUNDS))
+    trials, rounds = [], int(np.clip(_READINGS / max(1, sensors), _FEWEST_ROUNDS, _MOST_ROUNDS))
     for row in rows:
         trial = _trial(site, row, rounds)
         is_dear = trial.share > MOST_SHARE or any(trial.warnings())
@@ -121,10 +118,11 @@ def trials_of(site: Site) -> list[MeshTrial]:
 
 def _trial(site: Site, row: int, rounds: int, brief: bool = False, punctual: bool = False) -> MeshTrial:
     first, warmup = CENSUS_ROUNDS, _SETTLING_ROUNDS
-    if site.burst_slots:
+    if from_start := bool(site.burst_slots) and rounds >= _START_ROUNDS:
         first, warmup = 0, _START_ROUNDS + len(site.members(row)) // UPDATES_A_ROUND
         rounds += warmup
     mesh, flash = Excerpt(site, row, first + rounds, brief), dict[int, bytes]()
+    mesh.is_settled = not from_start
     if punctual:
         mesh.drift_ppm = DRIFT_PPM
     result = play(mesh, warmup=warmup, first_round=first, on_end=lambda medium: flash.update(medium.flash()))

@@ -121,25 +121,22 @@ def advise(
             )
         site.check()
     require_linked_gateways(site)
-    if not (trials := _tried(site)):
+    joined, gaps = bridge(site)
+    for gap in gaps:
+        print(f"Gap of {gap.metres:,.0f} m between {gap.near} and {gap.far}.", end=" ")
+        print(f"Sensors beyond it: {gap.sensors:,}. All that follows assumes {', '.join(gap.radios)} there.")
+    if joined.stranded.any():
+        print(f"Still without a path, until you ask again: {some(joined.names, joined.stranded)}")
+    if not (trials := _tried(joined)):
         raise UserError(f"{folder} has no mesh to advise on")
     out.mkdir(parents=True, exist_ok=True)
-    with console.status("Seeking gaps") as status:
-
-        def on_step(step: str) -> None:
-            status.update(f"Trying {step}")
-
-        adviser = Adviser(site, trials, on_step)
-        start = adviser.judged(site)
-        _describe(site, trials, start.lives)
-        layouts, (joined, gaps) = {f"As it is: {_life(start.lives)}": start}, bridge(site)
-        for gap in gaps:
-            print(f"Gap of {gap.metres:,.0f} m between {gap.near} and {gap.far}.", end=" ")
-            print(f"Sensors beyond it: {gap.sensors:,}. Add {', '.join(gap.radios)}.")
-        if joined.stranded.any():
-            print(f"Still without a path, until you ask again: {some(joined.names, joined.stranded)}")
+    with console.status("Trying remedies") as status:
+        adviser = Adviser(joined, trials, lambda step: status.update(f"Trying {step}"))
+        start, now = adviser.judged(joined), adviser.judged(site)
+        _describe(joined, trials, start.lives)
+        cut_off = f"{site.stranded.sum():,} without a path"
+        layouts = {f"As it is: {cut_off if gaps else _life(now.lives)}": now}
         if gaps:
-            start = adviser.judged(joined)
             layouts[_propose(site, start, "Bridge the gaps", out / "gaps")] = start
         remedies = adviser.remedies(start, aim := years * (1 + ERROR))
     for kind, remedy in sorted(remedies.items(), key=lambda each: -each[1].lives.years if each[1] else 0):

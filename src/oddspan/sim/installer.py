@@ -46,8 +46,8 @@ class Installer:
             if before
             else Surveys(settings.round_slots, VALUE_BYTES.get(settings.protocol, 0))
         )
-        # Where links fade, only the wary schedule bears a cold start.
-        settled = Traffic() if isinstance(site, Excerpt) and not site.burst_slots else None
+        is_settled = isinstance(site, Excerpt) and site.is_settled
+        settled = Traffic(breaks=bool(site.burst_slots)) if is_settled else None
         kit = Kit(settings, site.timed.extent, self._surveys, settled)
         self._firmware, self.timing = raw.RawKit(settings) if self._raw else kit, kit.timetable
         """All nodes must share the timing. It is in no letter, so under another all are installed afresh."""

@@ -60,16 +60,6 @@ class TableSite(Site):
     def listed(self) -> Roster:
         return self._roster
 
-    def altered(self, roster: Roster, links: Links) -> "TableSite":
-        """A layout that its files do not hold yet. It has no readings and no events."""
-        site = TableSite.__new__(TableSite)
-        Site.__init__(site, self.folder, self.settings, self.paths)
-        site._roster, site.names, site.own_mah, site._links = roster, roster.names, roster.own_mah, links
-        site.sensors, site.gateways = len(roster.channel_of), len(roster.names) - len(roster.channel_of)
-        site._paths = list(graph.cheapest_paths(links, site.sensors, site.gateways))
-        site.files, site._scripted, site._readings_path, site.events = self.files, self._scripted, None, []
-        return site
-
     def _mesh(self, *arrays: str) -> list[NDArray[Any]]:
         paths = self.files.held() if "files" in vars(self) else self.paths
         tables = [paths[name] for name in ("sensors.csv", "gateways.csv", "links.csv") if name in paths]
@@ -320,3 +310,26 @@ class TableSite(Site):
             if not (channel.has_query or channel.limits):
                 notices.append(f"channel {channel.name} sets neither threshold nor top, so it lists nothing")
         return notices
+
+
+class AlteredSite(TableSite):
+    """A layout that the site's files do not hold yet. Its new sensors are relays, and it has no events."""
+
+    def __init__(self, site: TableSite, roster: Roster, links: Links) -> None:
+        Site.__init__(self, site.folder, site.settings, site.paths)
+        self._written: TableSite = site._written if isinstance(site, AlteredSite) else site
+        self._roster, self.names, self.own_mah, self._links = roster, roster.names, roster.own_mah, links
+        self.sensors, self.gateways = len(roster.channel_of), len(roster.names) - len(roster.channel_of)
+        self._paths = list(graph.cheapest_paths(links, self.sensors, self.gateways))
+        self.files, self._scripted, self.recording = site.files, site._scripted, site.recording
+        self.events = []
+
+    @property
+    def rounds(self) -> int:
+        return self._written.rounds
+
+    def values(self, nodes: ArrayLike) -> Readings:
+        return self._written.values(np.minimum(nodes, self._written.sensors))
+
+    def temperatures(self, nodes: ArrayLike) -> Readings:
+        return self._written.temperatures(np.minimum(nodes, self._written.sensors))
