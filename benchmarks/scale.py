@@ -3,8 +3,9 @@
     python -m benchmarks.scale prepare PLAN --spans 1000 --stations m0:7400 m1:7400 m2:7400 \\
         --hosts 'm{0..999}:7410'
     python -m benchmarks.scale station PLAN --name a --data DATA --out OUT    # likewise b and c
-    python -m benchmarks.scale host PLAN --index 0 --data DATA                # likewise every other host
+    python -m benchmarks.scale host PLAN --index 0 --data DATA --out OUT      # likewise every other host
     python -m benchmarks.scale check PLAN OUT...
+    python -m benchmarks.timing.cluster PLAN OUT...                           # where the time went
 
 Each sensor reboots about once a month. One host in a hundred is killed in round 8, and the leading station in
 round 12. Each of those processes kills itself, so nobody need reach a machine during the run.
@@ -36,11 +37,12 @@ import numpy as np
 
 from benchmarks.oracle import Oracle
 from benchmarks.tables import print_table
+from benchmarks.timing.probe import probe_host, probe_station
 from oddspan.api.models import RangedRound
 from oddspan.client import follow
 from oddspan.log.record import Identity
 from oddspan.log.store import initialise
-from oddspan.net.config import Cluster, Hosts, Station, load_cluster
+from oddspan.net.config import Cluster, Hosts, Station, host_name, load_cluster
 from oddspan.net.keys import make_keys
 from oddspan.readings.writing import write_csv
 from oddspan.settings.schema import SLOTS_PER_SECOND, Bridge
@@ -128,7 +130,7 @@ def prepare(
     print(f"{spans * sensors_per_span:,} sensors on {count:,} hosts, with {reboots:,} reboots")
 
 
-def host(plan, index, data):
+def host(plan, index, data, out):
     """`oddspan host`, but it prints its use of the machine after each round, and ends after the last."""
     from oddspan.cli.host import host
     from oddspan.sim.host.paced import PacedHost
@@ -152,6 +154,8 @@ def host(plan, index, data):
         return idle_s
 
     PacedHost._step = watched
+    out.mkdir(parents=True, exist_ok=True)
+    probe_host(out / f"{host_name(index)}.probe")
     host(plan / "cluster.toml", index, data)
 
 
@@ -181,8 +185,8 @@ def serve(plan, name, data, out):
             note.write_text(repr(earliest_s := start_s))
         for a in report.told:
             if isinstance(a, Answer):
-                row = a.round, a.gateway, a.slot, len(a.queries), len(a.missing), a.mending, a.last
-                print(*row, f"{arrived_s:.2f}", sep=",", file=answers)
+                row = a.round, a.gateway, a.slot, len(a.queries), len(a.missing), len(a.guests)
+                print(*row, a.mending, a.last, f"{arrived_s:.2f}", sep=",", file=answers)
         return receive(port_server, host, report, now_s)
 
     def note_pause(phase, collection):
@@ -194,8 +198,9 @@ def serve(plan, name, data, out):
 
     PortServer.receive, collecting_s = timed, 0
     gc.callbacks.append(note_pause)
+    probe_station(out / f"{name}.probe")
     with (out / f"{name}.answers.csv").open("a", buffering=1) as answers:
-        print("round,gateway,slot,queries,missing,mending,last,arrived_s", file=answers)
+        print("round,gateway,slot,queries,missing,guests,mending,last,arrived_s", file=answers)
         run_station(load_cluster(plan / "cluster.toml"), name, data, None)
 
 
@@ -335,6 +340,7 @@ def main():
     option = command(host)
     option("--index", type=int, required=True)
     option("--data", type=Path, required=True)
+    option("--out", type=Path, required=True)
     for option in command(station), command(serve):
         option("--name", choices=NAMES, required=True)
         option("--data", type=Path, required=True)

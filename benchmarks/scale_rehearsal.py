@@ -25,6 +25,7 @@ from msgspec import structs
 
 from benchmarks import scale
 from benchmarks.model_gateway import ModelGateway
+from benchmarks.timing import cluster as cluster_times
 from oddspan.net.config import host_name, load_cluster
 from oddspan.net.transport import Endpoint, Handler, stretch
 from oddspan.protocol.health import Gauge
@@ -181,12 +182,13 @@ def rehearse(folder, options):
             child = start(name, "station", "--name", name, "--out", out)
             if options.pin:
                 os.sched_setaffinity(child.pid, [cores[-1 - row % len(cores)]])
-        playing = [start(host_name(row), "host", "--index", str(row)) for row in range(real)]
+        playing = [start(host_name(row), "host", "--index", str(row), "--out", out) for row in range(real)]
         with multiprocessing.get_context("spawn").Pool(options.workers) as pool:
             shares = [(plan, range(real + first, spans, options.workers)) for first in range(options.workers)]
             pool.starmap(stand_ins, shares)
         for child in playing:
             child.wait()
+    cluster_times.show(plan, [out])
     scale.check(plan, [out], options.workers)
 
 

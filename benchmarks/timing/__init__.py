@@ -1,0 +1,1 @@
+"""Where a round's time goes: in one mesh, in a cluster, and in single requests."""
