@@ -64,8 +64,9 @@ class Run:
         self.stations = [each for each in records if each not in self.hosts]
         self.served_s, self.answers = defaultdict(list), defaultdict(lambda: defaultdict(list))
         for path in files("*.jsonl.gz"):
-            for seen in msgspec.json.Decoder(Sighting).decode_lines(gzip.decompress(path.read_bytes())):
-                self.served_s[seen.round.round].append(seen.at_s - self.start_s(seen.round.round))
+            sightings = msgspec.json.Decoder(Sighting).decode_lines(gzip.decompress(path.read_bytes()))
+            for number, at_s in {seen.round.round: seen.at_s for seen in reversed(sightings)}.items():
+                self.served_s[number].append(at_s - self.start_s(number))
         for path in files("*.answers.csv"):
             for row in csv.DictReader(path.read_text().splitlines()):
                 if row["round"].isdigit():
