@@ -66,7 +66,7 @@ def summary_of(lane, sensors, values):
 
 class ModelGateway:
     def __init__(self, site, row, plan, seed):
-        self._site, self._row, self._plan, self._seed = site, row, plan, seed
+        self._site, self._row, self.plan, self._seed = site, row, plan, seed
         self._sensors = site.members(row)
         self._readings, self._channels = site.readings(self._sensors), site.channels_of(self._sensors)
         self._round, self._rebooted, self._roll = -1, {}, roll_of(self._sensors)
@@ -91,12 +91,12 @@ class ModelGateway:
             self._rebooted[cut_off[0]], self._free_slot = number, TRUNK_END if broken else self._free_slot
         self._missing, self._unrepaired = sorted({*cut_off, *self._rebooted}), None
         if not self._missing:
-            return [self._answer([self._plan])]
-        first, self._unrepaired = self._answer([self._plan], mending=True), self._free_slot
+            return [self._answer([self.plan])]
+        first, self._unrepaired = self._answer([self.plan], mending=True), self._free_slot
         if len(cut_off) > 1:
             self._missing, self._known = [*self._rebooted], {}
         self._free_slot = FALLBACK_END + PASS_SLOTS * broken
-        return [first, self._answer([self._plan])]
+        return [first, self._answer([self.plan])]
 
     def _next_deposit(self, number):
         if whole := self._base < 0 < number and not (number + self._row) % DEPOSIT_TURNS:
@@ -115,7 +115,7 @@ class ModelGateway:
             return []
         if not isinstance(word, Ask):
             self._base = -1 if word.mandate and word.mandate.lacking else self._base
-            self._plan = word.plan if slot + PASS_SLOTS // 2 < self._end else self._plan
+            self.plan = word.plan if slot + PASS_SLOTS // 2 < self._end else self.plan
             return []
         self._free_slot, self._unrepaired = max(self._unrepaired or self._free_slot, slot), None
         if not self._known.keys() >= {*word.queries}:

@@ -25,6 +25,7 @@ import subprocess
 import sys
 import threading
 import time
+import zlib
 from collections import Counter, defaultdict
 from contextlib import suppress
 from datetime import UTC, datetime
@@ -186,7 +187,8 @@ def serve(plan, name, data, out):
         for a in report.told:
             if isinstance(a, Answer):
                 row = a.round, a.gateway, a.slot, len(a.queries), len(a.missing), len(a.guests)
-                print(*row, a.mending, a.last, f"{arrived_s:.2f}", sep=",", file=answers)
+                plan_crc = zlib.crc32(b"".join(a.queries[:1]))
+                print(*row, a.mending, a.last, plan_crc, f"{arrived_s:.2f}", sep=",", file=answers)
         return receive(port_server, host, report, now_s)
 
     def note_pause(phase, collection):
@@ -200,7 +202,7 @@ def serve(plan, name, data, out):
     gc.callbacks.append(note_pause)
     probe_station(out / f"{name}.probe")
     with (out / f"{name}.answers.csv").open("a", buffering=1) as answers:
-        print("round,gateway,slot,queries,missing,guests,mending,last,arrived_s", file=answers)
+        print("round,gateway,slot,queries,missing,guests,mending,last,plan,arrived_s", file=answers)
         run_station(load_cluster(plan / "cluster.toml"), name, data, None)
 
 

@@ -183,6 +183,10 @@ def rehearse(folder, options):
             if options.pin:
                 os.sched_setaffinity(child.pid, [cores[-1 - row % len(cores)]])
         playing = [start(host_name(row), "host", "--index", str(row), "--out", out) for row in range(real)]
+        if options.clients:
+            asking = [sys.executable, "-m", "benchmarks.timing.requests", f"http://127.0.0.1:{port + 3}"]
+            asking += [plan / "site", "--clients", str(options.clients), "--from-round", "1"]
+            stack.enter_context(subprocess.Popen([*asking, "--seconds", str(30 * (options.rounds - 2))]))
         with multiprocessing.get_context("spawn").Pool(options.workers) as pool:
             shares = [(plan, range(real + first, spans, options.workers)) for first in range(options.workers)]
             pool.starmap(stand_ins, shares)
@@ -200,6 +204,7 @@ def main():
     parser.add_argument("--kill-rounds", type=int, nargs=2, default=scale.KILL_ROUNDS)
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--workers", type=int, default=4, help="processes for the stand-ins, of 4 files each")
+    parser.add_argument("--clients", type=int, default=0, help="so many ask the first station meanwhile")
     parser.add_argument("--pin", action="store_true", help="hold each station to one core")
     parser.add_argument("--port", type=int, default=14000, help="the first of six on loopback")
     parser.add_argument("--keep", type=Path, help="a new folder in which to keep the logs and records")

@@ -57,15 +57,18 @@ def main():
     parser.add_argument("--spans", type=int, default=1000)
     parser.add_argument("--rounds", type=int, default=20)
     parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--new-leaders", type=int, nargs="*", default=(), help="take over in these rounds")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as scratch:
         write_generated(Path(scratch), Bridge(options.spans, seed=options.seed))
         site = load_site(scratch)
     settings, oracle, rows = settings_for(site, "detector"), Oracle(site), []
-    conductor = conductor_for(site, settings, lockstep=False)
-    conductor.lead(1, 0)
     gateways = [ModelGateway(site, row, settings.first_plan, options.seed) for row in range(site.gateways)]
     for number in range(options.rounds):
+        if not number or number in options.new_leaders:
+            conductor = conductor_for(site, settings, lockstep=False)
+            conductor.lead(1 + number, number)
+        held = gateways[0].plan
         decision, after_s, cpu_s, asks = play_round(conductor, gateways, number, settings.round_slots)
         first = decision.explanation.passes[0]
         rows.append(
@@ -76,6 +79,7 @@ def main():
                 "queries": len(decision.explanation.passes),
                 "asks": asks,
                 "plan, bytes down / up": f"{first.query_bytes} / {first.summary_bytes // site.gateways}",
+                "new plan": "yes" * (gateways[0].plan != held),
                 "decided after, s": round(after_s, 1),
                 "CPU-s": round(cpu_s, 1),
                 "verdict": oracle.decision_fault(decision) or "right",

@@ -16,6 +16,7 @@ import httpx
 import numpy as np
 
 from benchmarks.tables import print_table
+from oddspan.client import follow
 from oddspan.site.load import load_site
 
 ACTION = "/api/sensor/pin"
@@ -58,6 +59,7 @@ async def ask(url, site, seed, until_s, times_s, failures):
 
 
 async def main(options):
+    await asyncio.to_thread(next, follow(options.url, after=options.from_round - 1, ranges=True))
     times_s, failures, until_s = defaultdict(list), Counter(), time.monotonic() + options.seconds
     await asyncio.gather(
         *(ask(options.url, options.site, seed, until_s, times_s, failures) for seed in range(options.clients))
@@ -78,5 +80,6 @@ if __name__ == "__main__":
     parser.add_argument("url")
     parser.add_argument("site", type=lambda folder: load_site(Path(folder), need_readings=False))
     parser.add_argument("--seconds", type=float, default=60)
+    parser.add_argument("--from-round", type=int, default=0, help="it begins once that is saved")
     parser.add_argument("--clients", type=int, default=1)
     asyncio.run(main(parser.parse_args()))

@@ -433,3 +433,22 @@ def test_the_kernel_probes_a_quiet_host_s_connection_long_before_its_next_beat(c
         assert connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL) <= 5
 
     play(scenario)
+
+
+def test_a_long_message_of_a_crowd_waits_for_one_batch_at_most(cluster):
+    """A deposit took seven, as each moved only what the kernel's buffers held."""
+    spare = tuple(f"127.0.0.2:{port}" for port in range(1, 300))
+    crowd, long = structs.replace(cluster, hosts=Hosts(cluster.hosts.addresses + spare)), bytes(20 << 20)
+
+    async def scenario(start):
+        station, host = await start(crowd, "a"), await start(crowd, "host-0", dial="a")
+        await until(lambda: host.events and station.events)
+        batches = station.endpoint._crowd
+        batches.batch_s = 3600  # From the next on.
+        host.endpoint.send("a", Note(long))
+        await until(lambda: ("host-0", long) in station.events)
+        assert station.endpoint._up["host-0"].transport.socket in batches.selector.get_map()
+        station.endpoint.send("host-0", Note(long))
+        await until(lambda: ("a", long) in host.events)
+
+    play(scenario)

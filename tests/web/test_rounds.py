@@ -12,6 +12,7 @@ import pytest
 from harness.web.fake import decide, served
 from harness.web.helpers import bridge, eventually, get, http, small_site, stream
 from oddspan.api import models, rosters
+from oddspan.api.views import Views
 from oddspan.client import follow
 from oddspan.log.database import StoreError
 from oddspan.log.decision import Band, Explanation, Pass, refused
@@ -238,6 +239,17 @@ def test_health_merges_the_hosts_that_still_report(cluster):
     assert (health["hosts"], health["share_of_raw"], health["single_parent_count"]) == (2, 0.1, 2)
     assert [load["place"]["name"] for load in health["busiest"][:2]] == ["S2", "S5"]
     assert health["worst"]["life_years"] == pytest.approx(3, rel=0.002)
+
+
+def test_all_requests_share_one_merging_of_the_same_reports(cluster, monkeypatch):
+    merge, merged = Views.health, []
+    monkeypatch.setattr(Views, "health", lambda views, *given: merged.append(1) or merge(views, *given))
+    gauge, radio = Gauge(0, np.arange(3), np.arange(1)), np.ones(3)
+    for round in range(2):
+        cluster.health[:] = [gauge.report(round, 50, 1000, radio, radio + 100)]
+        assert [get(f"{cluster.urls[0]}/api/health")["round"] for _ in range(3)] == [round] * 3
+        assert "oddspan_hosts_reporting 1.0" in http.get(f"{cluster.urls[0]}/metrics").text
+        assert len(merged) == round + 1
 
 
 def test_charge_left_and_the_low_battery_alarm_follow_the_saved_reports(cluster):

@@ -276,7 +276,7 @@ class Views:
             models.Layout(numbers, names, site.channel_of[numbers].tolist(), x, y, z, retired)
         )
 
-    def health(self, reports: Sequence[HostHealth], shares: list[tuple[int, float]]) -> models.MeshHealth:
+    def health(self, reports: Sequence[HostHealth]) -> models.MeshHealth:
         # A host may have a revision before this station does.
         reports = [report for report in reports if _last_named(report) < self._site.sensors]
         raw = sum(report.raw_bytes_total for report in reports)
@@ -295,12 +295,12 @@ class Views:
             round=max((report.round for report in reports), default=None),
             metered_rounds=basis.rounds,
             assumes_turns=basis.own_weight < 1,
-            life_too_short=any(is_too_short(each, self._site) for each in least_uc),
+            life_too_short=bool(rows) and is_too_short(least_uc.max(), self._site),
             empty=sum(report.empty for report in reports),
             hosts=len(reports),
             sensors=sum(report.sensors for report in reports),
             share_of_raw=sum(report.air_bytes_total for report in reports) / raw if raw else None,
-            recent_shares=shares,
+            recent_shares=[],
             median_radio_uc=median_radio_uc(reports),
             busiest=[self._load(*each) for each in projected[: len(busiest)]],
             worst=self._load(*worst) if worst else None,

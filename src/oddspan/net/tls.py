@@ -176,9 +176,10 @@ class Stream:
         poller.selector.register(self.socket, self._events, self._serve)
 
     def move_to(self, poller: Poller) -> None:
-        self._poller.selector.unregister(self.socket)
-        self._poller = poller
-        poller.selector.register(self.socket, self._events, self._serve)
+        if poller is not self._poller and not self._ended:
+            self._poller.selector.unregister(self.socket)
+            self._poller = poller
+            poller.selector.register(self.socket, self._events, self._serve)
 
     def write(self, data: bytes) -> None:
         if self.closing:

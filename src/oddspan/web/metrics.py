@@ -114,7 +114,7 @@ async def exposition(station: WebService) -> bytes:
     if webhook := station.alerting.webhook:
         scrape.counter("webhook_deliveries", "Deliveries that the webhook accepted", webhook.deliveries)
         scrape.counter("webhook_failures", "Deliveries that failed, and were tried again", webhook.failures)
-    health = await asyncio.to_thread(station.views.health, station.reports(), [])
+    health = await station.health()
     scrape.gauge("hosts_reporting", "Hosts whose meters are reported", health.hosts)
     scrape.gauge("share_of_raw_ratio", "Air bytes over raw collection's", health.share_of_raw)
     if health.worst:

@@ -61,7 +61,7 @@ async def absences(
 @router.get("/api/health", response_model=MeshHealth)
 async def health(station: Station) -> Response:
     """What the hosts' meters say, which may differ a little between stations, and the batteries' reports."""
-    health = await asyncio.to_thread(station.views.health, station.reports(), list(station.recent_shares))
+    health = replace(await station.health(), recent_shares=list(station.recent_shares))
     with suppress(Unavailable):
         health = replace(health, batteries=await station.ask(station.views.batteries))
     return answer(health)

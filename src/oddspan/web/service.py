@@ -93,6 +93,8 @@ class WebService:
         self.revisions = RevisionViews(self.views, backend.rounds)
         self.review = Review(backend, backend.history)
         self.recent_shares: deque[tuple[int, float]] = deque(maxlen=RECENT_ROUNDS)
+        self._merging = asyncio.Lock()
+        self._merged: tuple[AlarmViews, list[HostHealth], models.MeshHealth] | None = None
 
     @property
     def views(self) -> AlarmViews:
@@ -197,7 +199,15 @@ class WebService:
             state[STALE] = True
         return found
 
-    def reports(self) -> list[HostHealth]:
+    async def health(self) -> models.MeshHealth:
+        """Merging 1,000 hosts' reports takes a tenth of a second, so all requests share that for a round."""
+        async with self._merging:
+            views, reports = self.views, self._reports()
+            if not self._merged or self._merged[:2] != (views, reports):
+                self._merged = views, reports, await asyncio.to_thread(views.health, reports)
+            return self._merged[2]
+
+    def _reports(self) -> list[HostHealth]:
         reports = self.backend.health()
         newest = max((report.round for report in reports), default=0)
         return [report for report in reports if report.round > newest - LAGGING_ROUNDS]
@@ -232,7 +242,7 @@ class WebService:
         sampled = 0
         while True:
             if sampled != self.watch.rounds:
-                sampled, reports = self.watch.rounds, self.reports()
+                sampled, reports = self.watch.rounds, self._reports()
                 round = max((report.round for report in reports), default=0)
                 current = [report for report in reports if report.round == round]
                 if raw := sum(report.raw_bytes for report in current):

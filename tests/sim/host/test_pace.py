@@ -113,6 +113,12 @@ def test_a_lag_of_many_rounds_but_few_seconds_is_no_cause_for_a_reboot():
     assert [pace.left_behind(rounds * ROUND_SLOTS) for rounds in (400, 600)] == [False, True]
 
 
+def test_a_long_round_goes_in_strides_but_a_call_is_met_in_its_slot():
+    rig = Rig((WAIT, 0, 90_000), round_slots=3000)
+    rig.pace.update(0.0475, grant=None)
+    assert [rig.pace.limit(call) for call in (0, 33, 45, 48)] == [40, 40, 45, 40]
+
+
 def test_a_wait_for_a_slow_station_passes_at_real_time_but_not_for_ever():
     rig = Rig((WAIT, 0, 90_000))
     rig.hear(10**6)

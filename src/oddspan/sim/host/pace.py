@@ -25,6 +25,9 @@ LEAST_PATIENCE_S: Final = 5.0
 """Longer than a silent connection lives, so a host that waits for a paused one is not given up with it."""
 ON_TIME_ROUNDS: Final = 1 / 30
 """A host that lags the wall clock by less is on time."""
+STRIDES: Final = 300
+"""A host simulates a round in so many strides, as each wakes it and its neighbours, with cold caches. An
+Answer can be a stride late."""
 CATCH_UP_ROUNDS: Final = 5
 """Catching up on more, alone, does a mesh that is cut across hosts more harm than a reboot."""
 
@@ -42,6 +45,7 @@ class Pace:
         self._medium = medium
         self._slots_per_s = slots_per_s
         self._round_slots = medium.world.round_slots
+        self._stride_slots = max(1, self._round_slots // STRIDES)
         self._patience_s = max(LEAST_PATIENCE_S, PATIENCE_ROUNDS * self._round_slots / slots_per_s)
         # Busy hosts wait for each other for most of a round, and above real time no deadline presses.
         self._slow_patience_s = max(self._patience_s, PATIENCE_ROUNDS * self._round_slots / SLOTS_PER_SECOND)
@@ -60,6 +64,11 @@ class Pace:
     def target(self) -> int:
         """The slot that the wall clock has reached."""
         return int(self._target)
+
+    def limit(self, call: int) -> int:
+        """Where the last stride that is due ends. One ends at the slot `call` too, and with each round."""
+        stride = self.target - self.target % self._round_slots % self._stride_slots
+        return call if stride < call <= self.target else stride
 
     def target_at(self, now_s: float) -> int:
         """The same a moment after `update`, which a slice of simulating can make a long one."""
@@ -128,6 +137,8 @@ class Pace:
         medium = self._medium
         if medium.awaited or self.ahead:
             return 0.1
-        slot = min(medium.next_slot + 1, call if call > medium.now else NEVER)
+        slot = medium.next_slot + 1
+        slot += -(slot % self._round_slots) % self._stride_slots
+        slot = min(slot, call if call > medium.now else NEVER)
         due_s = (slot - self._target) / self._slots_per_s
         return max(due_s, 0.02 if self.held else 0.005)

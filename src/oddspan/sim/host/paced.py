@@ -458,10 +458,10 @@ class PacedHost(Host):
         pace.update(now_s, self._grant())
         if medium.awaited:
             self._mind_neighbours()
-        more = self._advance(pace.target)
+        call = obeyed.call if obeyed else 0
+        more = self._advance(pace.limit(call))
         self._note_round()
         report, closed = self._news(eager=self._cluster.speed > 1 and not medium.finished)
-        call = obeyed.call if obeyed else 0
         if report or now_s >= self._report_due_s or self._reported.slot < call <= medium.now:
             report = self._dress(report or HostToStation(medium.now, waiting=self._reported.waiting))
             digests = self._history.digests
