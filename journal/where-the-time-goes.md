@@ -12,3 +12,91 @@ One machine cannot answer them. A mesh takes 400 MB and a third of a core, so 32
 the firmware once had, and a rehearsal with them says nothing of its tail. A killed process keeps its unsynced writes.
 
 [Five meshes to a core lagged](thousand-meshes.md), so the smallest cluster for the first two has 42 machines of 8 cores and 3 of 2. The third needs five machines of one core.
+
+## The first table
+
+This is 2c98d2ff. Times are seconds from the round's start. Each figure is the median over the rounds of one run.
+
+### One bridge of 6,000 sensors
+
+`python -m benchmarks.timing.mesh` played rounds 240 to 359 of the reference site `traffic` (seed 5101). A sensor has finished a phase with its last frame in it.
+
+| phase | rounds of 120 | sensors in it | 50% | 90% | last | why the last were last |
+|---|---|---|---|---|---|---|
+| Cells | 120 | 5,989 | 0.58 | 1.38 | 4.17 | Lost frames. The second sweep waits 2.5 s on purpose, for fades to end |
+| Backups | 120 | 98 | 4.96 | 5.80 | 6.23 | Lost frames again. The phase has its fixed time whether or not anybody needs it |
+| Standing pass, with the fallback's first sweeps | 120 | 58 | 7.65 | 9.67 | 10.48 | The trunk's own pass is over at 8.75. The rest are strays in the fallback |
+| Fallback, while the gateway waits | 77 | 43 | 10.69 | 11.57 | 13.59 | A fault: some sensor is missing |
+| Calls | 5 | 50 | 17.89 | 18.65 | 18.85 | The plan left a doubt, and the trunk sleeps until the fallback is over |
+| **The gateway has a reading** | 120 | 5,992 | **8.48** | **8.65** | **8.75** | Waiting for others: a summary leaves only when its branch is in |
+| Decision | 120 | | | | **14.86** | See below. The slowest 1% took 18.93 |
+| Save | | | | | 0.08 more | Two synced writes, with real stations on a busy machine |
+
+| the verdict waited for | rounds | decided |
+|---|---|---|
+| A missing sensor, in vain | 62 | 14.86 |
+| Nobody, only the timetable | 41 | 8.80 |
+| A few readings that came by the fallback | 12 | 12.48 |
+| A call | 5 | 18.93 |
+
+Until the gateway has 90% of the readings, a radio sends in 0.15% of the slots, receives in 0.24%, listens in vain in 0.54% and sleeps until its slot in 99.07%. The busiest is on in 6.3%.
+
+**The limit is 0.15 s.** That is the furthest sensor's best way at one try a slot, with the summary's frames following each other. The frames that were really sent could be done in **1.12 s**, if each
+waited only for the earlier frames of its sender and its hearers. So a round takes 8 to 13 times what its own frames need, and the sensors mostly wait.
+
+### A thousand meshes
+
+`python -m benchmarks.timing.cluster` read rounds 5 to 17 of a run of `benchmarks.scale` (seed 7301, 77 core-hours). Ten hosts were killed in round 7 and the leader in round 11, and all stations lost power just after
+round 15's verdict. The machines were virtual EPYCs, whose speeds can differ by a factor of two. Their traffic went through tunnels that use their cores.
+
+| phase | of | 50% | 90% | last | last in the worst round |
+|---|---|---|---|---|---|
+| A gateway's first Answer, by the radio's clock | 990 | 8.02 | 8.39 | 11.36 | 11.36 |
+| Its host sends that | 990 | 8.04 | 8.42 | 11.38 | 11.39 |
+| The leader has read it | 990 | 8.18 | 8.60 | 11.42 | 12.32 |
+| The leader has the Answer that counts | 990 | 8.18 | 8.60 | 13.12 | 16.69 |
+| It stops waiting | 1 | | | 13.42 | 20.16 |
+| It has decided | 1 | | | 13.46 | 20.20 |
+| A station has saved the round | 3 | 13.52 | 13.53 | 13.53 | 20.23 |
+| **A station's client has it** | 3 | **13.57** | 13.59 | 13.60 | **20.25** |
+| A host has its Finish | 990 | 13.75 | 13.76 | 13.78 | 20.66 |
+
+| until 90% of the Answers are in | computing | sending | disk | queued for a core | waiting | for |
+|---|---|---|---|---|---|---|
+| A host | 15.5% | 0.7% | 0.8% | 15.4% | 67.6% | The radio's clock, and its neighbours |
+| The leader | 6.8% | 1.9% | 0.03% | 1.4% | 89.9% | Answers |
+| Another station | 5.9% | 1.9% | 0.02% | 1.4% | 90.8% | Answers |
+
+Computing and sending are CPU time, the latter inside the transport's encoding, TLS and socket calls. Disk is the wall time of synced writes, and the queue is the kernel's figure.
+
+**The limit is 8.1 s with this timetable,** which is the usual mesh's 8.0 s, a crossing of 1 ms, 0.04 s of judging and two synced writes. With the radio's own limit it would be 0.25 s.
+The run took 1.7 times the first. Its long tail is 5.0 s, of which the stations' own work is 0.15 s, and their reading in batches about as much again.
+
+| why the last were last | rounds | served |
+|---|---|---|
+| A fault: a branch behind a rebooted relay, or a deputy with two meshes | 5 to 12, 14, 15 | 12.1 to 13.9, and 16.9 when deputies first served |
+| Two or three meshes needed a pass for the standing plan, which cannot begin before 16.6 s | 13, 16, 18 | 20.0 to 20.4 |
+| A slow standing pass | 17 | 11.1 |
+| Busy hosts. A census costs a mesh 5.5 CPU-seconds a round in place of 1.9, so they lagged by 5 to 10 s | 1 to 4 | 18.3 to 25.7. Round 1 lacked 252 meshes |
+
+No verdict was wrong, late or `incomplete`. **Not every warm round was saved within 15 s:** four of rounds 5 to 20 were not.
+
+### Single requests
+
+`python -m benchmarks.timing.requests` asked the leader of those 6,000,000 sensors during rounds 18 to 20. Each figure is in milliseconds, from 30 to 80 requests, so the slowest 1% is about the worst.
+
+| request | one client: typical | slowest 1% | 32 clients: typical | slowest 1% |
+|---|---|---|---|---|
+| `/api/status` | 4 | 44 | 68 | 668 |
+| A round | 4 | 25 | 30 | 308 |
+| `/api/alarms` | 17 | 30 | 1,183 | 2,683 |
+| A sensor's trend | 38 | 94 | 841 | 3,433 |
+| An action | 74 | 165 | 1,479 | 3,393 |
+| `/api/health` | 213 | 510 | 2,635 | 4,948 |
+| `/metrics` | 218 | 504 | 13,878 | 20,561 |
+
+## Losing power amid a change of membership
+
+`benchmarks.power_loss` ran for 23 minutes on five machines (2 core-hours), with two rounds a second and an operator at each station. The stations started 147 times, nearly always after a cut that dropped their unsynced writes.
+The membership changed 37 times, and once a station was replaced. A change takes milliseconds, so 9 times a station froze just before writing one, and 11 times just after, until the next cut.
+**Nothing was lost:** each of the three last members held all 2,713 rounds that had been served and all 11,178 actions that had been confirmed, and no round had two forms.

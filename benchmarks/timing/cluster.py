@@ -25,6 +25,7 @@ from oddspan.protocol.radio import SLOTS_PER_SECOND
 from oddspan.site.load import load_site
 
 LAGGING_S = 1.0
+RESTART_S = 5.0
 
 
 class Arrival(NamedTuple):
@@ -50,6 +51,11 @@ def why_last(arrivals):
     if first.missing > 100:
         return "a fault: a branch behind a rebooted relay"
     return "a fault: a few sensors" if first.missing else "a slow standing pass"
+
+
+def of_the_running(times_s):
+    """Without a station that was off, and has caught up later."""
+    return [each for each in times_s if each < min(times_s) + RESTART_S]
 
 
 class Run:
@@ -106,8 +112,8 @@ class Run:
             "the leader has the Answer that counts": [each[-1].at_s for each in counted],
             "it stops waiting": self.passed_s(leader, "judging", number),
             "it has decided": self.passed_s(leader, "decided", number),
-            "a station has saved the round": self.passed_s(self.stations, "saved", number),
-            "a station's client has it": self.served_s[number],
+            "a station has saved the round": of_the_running(self.passed_s(self.stations, "saved", number)),
+            "a station's client has it": of_the_running(self.served_s[number]),
             "a host has its Finish": self.passed_s(self.hosts, "finished", number),
         }
 
