@@ -188,7 +188,7 @@ class Results:
 
     def round_values(self, rounds: Rounds | None = None) -> Iterator[RoundValues]:
         """Every saved reading once, round by round. A late one is with the round that is nearest in time."""
-        parts = parts_of(self._within(rounds))
+        parts = parts_of(self._serving(rounds))
         return (decode(body, RoundValues) for part in parts for body in self._source.values(part))
 
     def values_between(self, start: When | None, end: When | None, rounds: range) -> Iterator[RoundValues]:
@@ -207,7 +207,7 @@ class Results:
     def values(self, sensor: str, rounds: Rounds | None = None) -> Iterator[SensorValue]:
         """One sensor's saved values. A name that no round holds has none."""
         if isinstance(self._source, StationSource):
-            wanted = self._within(rounds)
+            wanted = self._serving(rounds)
             found = takewhile(
                 lambda each: each.round < wanted.stop, self._source.values_of(sensor, wanted.start)
             )
@@ -225,7 +225,7 @@ class Results:
 
     def events(self, rounds: Rounds | None = None, open_in: int = 0) -> Iterator[Event]:
         """Every change of every alarm, in order. It may omit alarms that were over by the round `open_in`."""
-        rounds = self._within(rounds)
+        rounds = self._serving(rounds)
         events = (decode(body, Event) for body in self._source.events(rounds.start, open_in))
         return (each for each in takewhile(lambda e: e.round < rounds.stop, events) if each.round in rounds)
 
@@ -352,6 +352,12 @@ class Results:
         if isinstance(rounds, Stretches):
             return joined(map(self._existing, rounds.parts))
         return self._existing(rounds)
+
+    def _serving(self, rounds: Rounds | None) -> Rounds:
+        """As `_within`. Before the mesh's first round, what a feed beside it has brought bears round 0."""
+        if (within := self._within(rounds)) or self._source.saved() or not (rounds is None or 0 in rounds):
+            return within
+        return range(1) if next(self.fed(), None) else within
 
     def _existing(self, rounds: range) -> range:
         if rounds.start < 0 or rounds.step < 0:

@@ -3,6 +3,7 @@
 from datetime import timedelta
 
 import numpy as np
+import polars as pl
 import pytest
 from playwright.sync_api import expect
 
@@ -12,6 +13,7 @@ from harness.web.dashboard import figure, served
 from harness.web.fake import START
 from harness.web.helpers import answered, http
 from harness.web.reports import words
+from oddspan.cli.client import TableName, export
 
 SOUND, DAMAGED = np.full(9, 600.0), np.array([400.0, *[600] * 8])
 
@@ -82,6 +84,33 @@ def test_a_report_within_an_outage_of_the_mesh_has_the_fed_alarms_of_its_own_tim
     save(cluster, True, range(20, 40), DAMAGED)
     assert "There was no alarm in this period" in words(cluster, minute(0), minute(30))
     assert "The gravest is S1" in words(cluster, minute(0), minute(60))
+
+
+def test_alarms_values_and_a_report_need_no_round_of_the_mesh(cluster, tmp_path):
+    def exported(table):
+        export(cluster.urls[0], tmp_path / "out.csv", table=TableName(table))
+        return pl.read_csv(tmp_path / "out.csv")
+
+    save(cluster, True, range(10))
+    save(cluster, True, range(10, 20), DAMAGED)
+    for _ in "before the mesh", "with its rounds":
+        assert exported("alarms")["sensor"].to_list() == exported("events")["sensor"].to_list() == ["S1"]
+        values = [600] * 10 + [400] * 10
+        assert exported("values").filter(sensor="S1")["value"].to_list() == values
+        assert [each.value for each in oddspan.Results(cluster.urls[0]).values("S1")] == values
+        assert answered(f"{cluster.urls[0]}/api/sensor/trend?name=S1")["series"][0]["values"] == values
+        text = words(cluster, minute(0), minute(38))
+        assert "The gravest is S1" in text and "Coverage of the fed channels 100%" in text
+        assert "Coverage of the mesh 0.00%" in text and "S1 600 → 400" in text
+        save(cluster, False, range(90, 92))
+
+
+def test_a_report_has_a_revision_that_only_the_fed_side_has_reached(cluster):
+    save(cluster, False, range(4))
+    save(cluster, True, range(5))
+    cluster.edit(toml={"threshold = 50": "threshold = 70"})
+    save(cluster, True, range(5, 10))
+    assert "1 2027-03-02 08:40:00" in (text := words(cluster)) and "pier raw 70 70" in text
 
 
 def test_a_report_tells_of_an_alarm_that_a_backlog_raised_after_its_end(cluster):

@@ -2,6 +2,7 @@
 
 A reading is a sensor, a time and a value. A late verdict is served with the round that is nearest in time,
 and adds the readings that no earlier verdict there has. Here a fed round beside a mesh counts as one of them.
+Until the mesh has saved round 0, they are served with a stand-in for it.
 """
 
 from array import array
@@ -15,13 +16,15 @@ from numpy.typing import NDArray
 from oddspan.api.backend import Unavailable
 from oddspan.api.periods import BLOCK_ROUNDS, NEVER_MS
 from oddspan.api.times import Times
-from oddspan.log.decision import Decision, Ranges, ranges, time_of
-from oddspan.log.late import FED, LATE, encoded_verdict, is_late, verdict_of
+from oddspan.log.decision import Decision, Ranges, ranges, refused, time_of
+from oddspan.log.late import FED, LATE, encoded_verdict, is_late, is_verdict, verdict_of
 from oddspan.log.record import Note, RoundRecord
 from oddspan.log.values import Value, values_of
 from oddspan.site.model import ranges_of
 
 _AT_ONCE: Final = 1024
+_NEAR_NOTES: Final = 256
+STAND_IN: Final = RoundRecord(0, b"", b"", refused(0, "the mesh has not begun").encode())
 
 
 class NoteLog(Protocol):
@@ -54,7 +57,7 @@ class SavedReadings:
         self._forget()
 
     def _forget(self) -> None:
-        self._numbers: Sequence[int] = ()
+        self._numbers = array("q")
         """Of the notes that are late verdicts. The two arrays go by the same order."""
         self._times_ms, self.rounds = array("q"), array("q")
         self._truly_late = array("q")
@@ -72,12 +75,12 @@ class SavedReadings:
         if self._last and [*self._log.notes(self._last.number, 1)] != [self._last]:
             self._forget()  # The log has gone on without its end.
         if len(self._numbers) < late:
-            self._numbers = array("q", sorted([*self._log.notes_named(LATE), *self._log.notes_named(FED)]))
+            self._numbers.extend(self._further(late - len(self._numbers)))
         if self._saved < saved:
             self._saved = saved
             for number, before in [*self._ahead.items()]:
                 self.rounds[number] = self._place(number, self._times_ms[number], before)
-        wanted = self._numbers[len(self.rounds) : late if self._saved else 0][:_AT_ONCE]
+        wanted = self._numbers[len(self.rounds) : late][:_AT_ONCE]
         for note in self._notes(wanted):
             time_ms = self._time_ms(note)
             self._truly_late.extend([len(self.rounds)] * is_late(note))
@@ -85,6 +88,14 @@ class SavedReadings:
             self._times_ms.append(time_ms)
             self._last = note
         return len(wanted) == _AT_ONCE
+
+    def _further(self, wanted: int) -> list[int]:
+        """Where such verdicts come often, the next notes have them, and the index need not be read again."""
+        first = self._numbers[-1] + 1 if self._numbers else 0
+        found = [each.number for each in self._log.notes(first, _NEAR_NOTES) if is_verdict(each)]
+        if len(found) < wanted:
+            found = sorted(n for prefix in (LATE, FED) for n in self._log.notes_named(prefix) if n >= first)
+        return found
 
     def rounds_of_late(self, part: slice = slice(None)) -> list[int]:
         """Those with which the verdicts are served that the log counts as late."""
@@ -107,7 +118,7 @@ class SavedReadings:
 
     def rounds_with_late(self, since_ms: int = -NEVER_MS, until_ms: int = NEVER_MS) -> Ranges:
         """Those with which late verdicts of that time are served. Its end is not included."""
-        times_ms, found = np.array(self._times_ms), np.zeros(self._saved, bool)
+        times_ms, found = np.array(self._times_ms), np.zeros(self._saved or 1, bool)
         found[np.array(self.rounds, np.int64)[(since_ms <= times_ms) & (times_ms < until_ms)]] = True
         return ranges_of(found)
 
@@ -155,6 +166,9 @@ class SavedReadings:
     def _place(self, late: int, time_ms: int, before: int) -> int:
         """The nearest round. Where the log's times repeat, it is the last such before the verdict's note."""
         self._by_round = None
+        if not self._saved:
+            self._ahead[late] = before
+            return 0
         number = self._last_until(time_ms, min(before, self._saved))
         while number + 1 < self._saved and self._round_ms(number) < time_ms >= self._round_ms(number + 1):
             number += 1

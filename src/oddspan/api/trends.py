@@ -10,7 +10,7 @@ from oddspan.api.backend import Backend, Unavailable
 from oddspan.api.downloads import Downloads
 from oddspan.api.intervals import RoundTime, after_standstills
 from oddspan.api.periods import NEVER_MS
-from oddspan.api.readings import SavedReadings
+from oddspan.api.readings import STAND_IN, SavedReadings
 from oddspan.api.views import Views
 from oddspan.log.record import RoundRecord
 from oddspan.site.nearest import nearest
@@ -54,6 +54,8 @@ def with_histograms(rounds: range) -> range:
 
 def saved_entries(backend: Backend, rounds: range) -> Sequence[RoundRecord]:
     entries = backend.rounds(rounds.start, len(rounds))
+    if rounds == range(1) and not entries and backend.status().fed:
+        return [STAND_IN]
     if len(entries) < len(rounds):
         raise Unavailable("this station is copying its log again")
     return entries

@@ -174,6 +174,7 @@ def export(
         tables.write_whole(file, lambda path: tables.write_frames(path, parts, kind))
         return print(printable(f"Wrote {out}"), file=sys.stderr)
     wanted = results.select(first, last, start, end)
+    numbers = range(first, sys.maxsize if last is None else last + 1)
     name = cast(tables.Table, table.value if table else "flags")
     columns, console = tables.COLUMNS[name], Console(stderr=True)
 
@@ -185,10 +186,7 @@ def export(
         if late or fed:
             return (results.late_rows if late else results.fed_rows)(name, start, end)
         if name == "values":
-            values = results.values_between(
-                start, end, range(first, sys.maxsize if last is None else last + 1)
-            )
-            return tables.value_rows(values, results.meanings())
+            return tables.value_rows(results.values_between(start, end, numbers), results.meanings())
         if name in tables.OF_EXCEEDANCES and not first and last is None:
             return tables.exceedance_rows(results.exceedances(start, end), name)
         if name not in ("events", "alarms"):
@@ -196,9 +194,9 @@ def export(
         # An action in a standstill, or a late verdict's alarm, is far from its round: both go by their times.
         since, until = moment(start or date.min, time.min), moment(end or date.max, time.max)
         if name == "alarms":
-            alarms = results.alarms(results.select(first, last))
+            alarms = results.alarms(numbers)
             return (tables.alarm_row(a) for a in alarms if since <= moment(a.raised, time.min) <= until)
-        events = results.events(results.select(first, last))
+        events = results.events(numbers)
         return (tables.event_row(each) for each in events if since <= moment(each.time, time.min) <= until)
 
     def write(path: Path) -> None:

@@ -18,7 +18,7 @@ from oddspan.api.fetches import FetchViews
 from oddspan.api.long import whole
 from oddspan.api.models import Intervals, Overview
 from oddspan.api.periods import NEVER_MS, Periods
-from oddspan.api.readings import SavedReadings
+from oddspan.api.readings import STAND_IN, SavedReadings
 from oddspan.api.revisions import RevisionViews
 from oddspan.api.times import Times
 from oddspan.api.trends import with_histograms
@@ -138,7 +138,7 @@ class StoreSource:
 
     def values(self, wanted: range) -> Iterator[bytes]:
         with self._reading():
-            for entry in self._entries(wanted):
+            for entry in self._entries(wanted) if self.saved() else [STAND_IN] * len(wanted):
                 yield from self._views.values(self._readings.of_round(entry))
 
     def late_rounds(self) -> Iterator[int]:

@@ -1,6 +1,6 @@
 """What a report says of a period, gathered once. Its opening and its tables are both written from this."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from datetime import time
 from functools import cached_property
 from typing import Final
@@ -85,10 +85,11 @@ def gather(results: Results, start: When | None, end: When | None) -> PeriodFact
     status, whole = results.status(), results.select()
     selected = results.select(last=whole.stop - 1, start=start, end=end)
     rounds = range(selected.start, selected.stop)
-    if not (whole and rounds.stop):
-        raise UserError(_NO_ROUND if whole else "no round has been saved")
-    judged, is_latest = rounds or range(rounds.stop - 1, rounds.stop), rounds.stop == whole.stop
-    (last,) = results.rounds(judged[-1:])
+    if not (rounds.stop or next(results.fed(start, end), None)):
+        raise UserError(_NO_ROUND if whole or next(results.fed(), None) else "no round has been saved")
+    stop = rounds.stop or 1  # A period from before the mesh's first round has only the fed side's.
+    judged, is_latest = rounds or range(stop - 1, stop), rounds.stop == whole.stop
+    last = next(results.rounds(judged[-1:]), None)
     site = results.overview()
     since_s = moment(start, time.min).timestamp() if start else None
     until_s = round(moment(end, time.max).timestamp()) if end else None
@@ -97,7 +98,7 @@ def gather(results: Results, start: When | None, end: When | None) -> PeriodFact
         since_s if rounds.start > 0 else None,
         until_s if present or not is_latest else None,
         present,
-        RoundTime.of(last),
+        RoundTime.of(last) if last else RoundTime(0, 0),
     )
     near = whole[max(0, judged.start - 1) : judged.stop + 1]
     before, after = (
@@ -106,8 +107,8 @@ def gather(results: Results, start: When | None, end: When | None) -> PeriodFact
     )
 
     revisions, late = results.revisions(judged), list(results.late(start, end))
-    losses, listings = Losses(revisions, results.layout), Listings(results.revisions())
-    slowest = max((pace for *_, pace in revisions[0].slow), default=0)
+    losses, listings = Losses(every := results.revisions(), results.layout), Listings(every)
+    slowest = max((pace for each in revisions[:1] for *_, pace in each.slow), default=0)
     for each in results.fullest(range(max(rounds.start - slowest, 0), rounds.start)) if slowest else ():
         losses.recall(each, revisions[0].revision)
     read = results.outlined if len(selected) >= OUTLINED_ROUNDS else results.fullest
@@ -115,16 +116,23 @@ def gather(results: Results, start: When | None, end: When | None) -> PeriodFact
     service = Availability.of(verdicts, losses, lambda own: _intervals(before, own, after, site), margins)
     sides = [SideFacts(service, losses, present.reason if present else None)]
     if site.fed_seconds:
-        lacked = Losses(every := results.revisions(), results.layout, fed=True)
-        own = fed_service(results.fullest_fed(start, end), late, site.fed_seconds, lacked, listings)
+        lacked, began = Losses(every, results.layout, fed=True), dict[int, str]()
+        own = fed_service(results.fullest_fed(start, end), late, site.fed_seconds, lacked, listings, began)
         fed = SideFacts(own, lacked, present.feed_standstill if present else None)
-        sides = both_sides(sides[0], fed, revisions[0], every[-1] if is_latest else revisions[-1])
+        revisions = revisions if rounds.stop else []
+        further = (n for n in sorted(began) if not revisions or n > revisions[-1].revision)
+        revisions = revisions + [replace(every[n], round=stop - 1, time=began[n]) for n in further]
+        if not revisions:
+            raise UserError(_NO_ROUND)
+        mesh = sides[0] if rounds.stop else sides[0]._replace(service=Availability.without_rounds(own))
+        sides = both_sides(mesh, fed, revisions[0], every[-1] if is_latest else revisions[-1])
         service = sides[0].service
     if service.end_s <= service.start_s:
         raise UserError(_NO_ROUND)
 
-    earlier = results.events(range(rounds.stop), open_in=max(0, rounds.start - ACTING_ROUNDS))
-    events = [each for each in earlier if until_s is None or acted_s(each, rounds.stop) <= until_s]
+    earlier = results.events(range(stop), open_in=max(0, rounds.start - ACTING_ROUNDS))
+    events = [each for each in earlier if until_s is None or acted_s(each, stop) <= until_s]
+    events = [each for each in events if rounds.stop or each.fed or each.action]
     found = cases(events, rounds, selected, min(side.service.start_s for side in sides))
     now = results.alarms() if found and is_latest else ()
     later, late_times = (
@@ -146,7 +154,7 @@ def gather(results: Results, start: When | None, end: When | None) -> PeriodFact
         losses=losses,
         lag_s=present.records_lag_s if present else 0,
         events=events,
-        cases=at_the_end(found, now, listings, heard, losses.roster(last.revision)),
+        cases=at_the_end(found, now, listings, heard, losses.roster(revisions[-1].revision)),
         exceedances=results.exceedances(start, end),
         late=late,
         raised_later=sum(alarm.late and alarm.raised in late_times for alarm in later)

@@ -1,6 +1,6 @@
 """How well the fed channels beside a mesh were monitored. Their rounds go by time, not by number."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from dataclasses import replace
 from typing import NamedTuple
 
@@ -25,16 +25,25 @@ class SideFacts(NamedTuple):
 
 
 def fed_service(
-    rounds: Iterable[Round], late: Iterable[Round], round_s: float, losses: Losses, listings: Listings
+    rounds: Iterable[Round],
+    late: Iterable[Round],
+    round_s: float,
+    losses: Losses,
+    listings: Listings,
+    began: dict[int, str],
 ) -> Availability:
-    """`losses` and `listings` take the verdicts on the way."""
+    """`losses` and `listings` take the verdicts on the way, and `began` the first time of each revision."""
+
+    def numbered() -> Iterator[Round]:
+        for number, each in enumerate(each for each in rounds if each.channels):
+            began.setdefault(each.revision, each.time)
+            yield replace(each, round=number)
 
     def intervals(own: ArrayLike) -> RoundIntervals:
         count = len(np.asarray(own))
         return RoundIntervals(np.full(count, float(round_s)), None, None, [True] * (count + 1))
 
-    numbered = (replace(each, round=n) for n, each in enumerate(each for each in rounds if each.channels))
-    verdicts = listings.passing(numbered, [each for each in late if each.fed])
+    verdicts = listings.passing(numbered(), [each for each in late if each.fed])
     return Availability.of(verdicts, losses, intervals, Margins())
 
 

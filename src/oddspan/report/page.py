@@ -5,14 +5,14 @@ from datetime import UTC, datetime
 from functools import lru_cache
 from heapq import nlargest
 from itertools import chain
-from math import floor
+from math import floor, inf
 from typing import Final, TypeVar
 
 import jinja2
 
 from oddspan.api.exceedances import Exceedance
 from oddspan.api.intervals import seconds
-from oddspan.api.models import Place
+from oddspan.api.models import Place, RoundValues
 from oddspan.exceedances.rule import WIDE
 from oddspan.report.cases import Case, works_in
 from oddspan.report.drifts import drift_plot
@@ -22,7 +22,7 @@ from oddspan.report.late import late_runs
 from oddspan.report.listings import thresholds_beyond
 from oddspan.report.pasts import pasts
 from oddspan.report.sensitivity import sensitivities
-from oddspan.report.trends import trend_plot
+from oddspan.report.trends import TrendPlot, trend_plot
 from oddspan.results import Results, When
 from oddspan.site.alarming import Criteria, cannot_alarm_under
 
@@ -49,6 +49,16 @@ def report(results: Results, start: When | None = None, end: When | None = None)
     drifting = [case for case in facts.cases if case.worst.kind == "drift"]
     end_day = datetime.fromtimestamp(service.axis.time_s(service.end_s) - 1, UTC).date()
     values, usual_s = lru_cache(1)(lambda span: list(results.round_values(span))), service.last_interval_s
+
+    def fed_values(span: range) -> list[RoundValues]:
+        """While the mesh is down, one round has them all."""
+        since_s, until_s = facts.since_s or -inf, facts.until_s or inf
+        return [each for each in values(span) if since_s <= seconds(each.time) <= until_s]
+
+    def trend(case: Case) -> TrendPlot | None:
+        rounds, own = (facts.judged, fed_values) if case.since.fed else (facts.rounds, values)
+        return trend_plot(case, rounds, own, facts.revisions, site, usual_s)
+
     histograms = results.histograms(range(max(facts.judged.start, in_force.round or 0), facts.judged.stop))
     if facts.sides[1:]:
         histograms = chain(histograms, last_histograms(results, facts.sides[1].losses.last_heard))
@@ -66,10 +76,7 @@ def report(results: Results, start: When | None = None, end: When | None = None)
         exceedances=_kept(facts.exceedances, _overshoot),
         late=late,
         late_shown=_kept(late, lambda run: bool(run.flagged)),
-        trends=[
-            (case, trend_plot(case, facts.rounds, values, facts.revisions, site, usual_s))
-            for case in outliers[:MOST_TRENDS]
-        ],
+        trends=[(case, trend(case)) for case in outliers[:MOST_TRENDS]],
         pasts=pasts(
             results,
             [*[each for each in limits if each.worst.beyond][:MOST_TRENDS], *outliers[:MOST_TRENDS]],

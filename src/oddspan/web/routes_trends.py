@@ -41,7 +41,7 @@ async def values(station: Station, after: After = -1, limit: Limit = 100) -> Res
     `limit` counts rounds. Only an empty page means that there are no more.
     """
     await station.catch_up(after + 2)
-    rounds = range(after + 1, station.watch.rounds)[: min(limit, MAX_PAGE)]
+    rounds = range(after + 1, station.sensor_values.rounds)[: min(limit, MAX_PAGE)]
     await station.sensor_values.take_late()
     return JsonPage(await station.sensor_values.of_rounds(rounds))
 
@@ -91,7 +91,7 @@ async def sensor_values(
         saved, values = station.watch.rounds, station.sensor_values
         await values.take_late()
         span_ms = unix_ms(since) if since else -NEVER_MS, unix_ms(until) if until else NEVER_MS
-        spans = [(0, saved)]
+        spans = [(0, values.rounds)]
         if since or until:
             period = await asyncio.to_thread(station.periods.find, saved, *span_ms)
             late = await in_turn(station.readings.rounds_with_late, *span_ms)
@@ -121,7 +121,9 @@ async def trend(
     station.require_serving()
     await station.know(name, *(beside or ()))
     sensor, *others = [await asyncio.to_thread(sensor_number, station, n) for n in (name, *(beside or ()))]
-    stop = station.watch.rounds if last is None else min(last + 1, station.watch.rounds)
+    site = station.backend.site
+    saved = station.sensor_values.rounds if site.is_fed([sensor])[0] else station.watch.rounds
+    stop = saved if last is None else min(last + 1, saved)
     span = range(stop)[-(rounds or POINTS) :]
     if seconds:
         span = await in_turn(station.trends.within, range(stop), seconds)

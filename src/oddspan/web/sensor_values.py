@@ -34,6 +34,11 @@ class SensorValues:
         self._entries = partial(saved_entries, backend)
         self._columns = ValueColumns(folder / FILE, VALUE_BLOCK, self._entries, readings)
 
+    @property
+    def rounds(self) -> int:
+        """Those with which values are served."""
+        return self._watch.rounds or int(bool(self._watch.status.fed))
+
     async def take_late(self) -> None:
         """Call this before asking for any values."""
         rounds, late = self._watch.rounds, self._watch.status.late + self._watch.status.fed
