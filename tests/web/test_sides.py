@@ -119,6 +119,15 @@ def test_a_report_tells_of_an_alarm_that_a_backlog_raised_after_its_end(cluster)
     assert "raised 1 alarm after its end" in words(cluster, minute(0), minute(20))
 
 
+def test_a_fed_alarms_age_and_latest_reading_go_by_its_own_side_while_the_mesh_is_behind(cluster, visit):
+    save(cluster, False, range(2))
+    save(cluster, True, range(8), DAMAGED)
+    page = visit(f"{cluster.urls[0]}/#sensor=S1")
+    expect(page.locator("#list")).to_contain_text("Latest 400, distance 200")
+    expect(page.locator("#list")).to_contain_text("10 min ago")
+    expect(page.get_by_text("raised in the fed round of 2027-03-02 08:34:00")).to_be_visible()
+
+
 def test_the_dashboard_shows_the_fed_channels_before_the_mesh_has_a_round_and_then_both(cluster, visit):
     save(cluster, True, range(3), DAMAGED, unreached=[8])
     page = visit(f"{cluster.urls[0]}/#tab=flagged&sensor=S1")

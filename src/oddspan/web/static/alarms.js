@@ -30,8 +30,9 @@ const sensorTitle = (alarm, place) => [
 function ago(round, time, newest, key) {
   const age = secondsBetween(time, newest?.time ?? time);
   // An age counts from the newest round, so it is true only while that round is the present.
-  const link = roundLink(round, newest?.stale ? moment(time) : age > 0 ? `${duration(age)} ago` : "just now", key);
-  return Object.assign(link, { className: "when", title: `Round ${round}, ${moment(time)}` });
+  const words = newest?.stale ? moment(time) : age > 0 ? `${duration(age)} ago` : "just now";
+  if (newest?.fed) return h("span", { class: "when", title: moment(time) }, words);
+  return Object.assign(roundLink(round, words, key), { className: "when", title: `Round ${round}, ${moment(time)}` });
 }
 
 /** Its sensor as an outlier of the newest round, in whichever channel it is now. */
@@ -86,7 +87,7 @@ function aboutLimit(alarm, { newest, roster }) {
   const { id, beyond, beyond_now: now, channel } = alarm;
   const still = now?.sensors.count > 0;
   const settings = newest?.channels[channel]?.settings ?? alarm.settings;
-  const again = beyond.round > alarm.raised_round;
+  const again = alarm.fed ? secondsBetween(alarm.raised, beyond.time) > 0 : beyond.round > alarm.raised_round;
   const latest = alarm.cleared === null && aboutSample("Latest", alarm, newest);
   return [
     h("strong", null, alarmTitle(alarm)),
@@ -143,7 +144,7 @@ const lines = (alarm, title, facts) => [
 const listWith = (state, { alarms, shelves }) => (state === "shelved" && shelves) || alarms;
 
 function item(alarm, context) {
-  const [title, ...facts] = (ABOUT[alarm.kind] ?? aboutAbsence)(alarm, context);
+  const [title, ...facts] = (ABOUT[alarm.kind] ?? aboutAbsence)(alarm, alarm.fed ? { ...context, newest: context.newestFed } : context);
   const button = (verb) =>
     h(
       "button",
@@ -206,7 +207,7 @@ function unsavedGroup({ roster, unsaved, changed }) {
       "li",
       null,
       symbol(shelved ? "shelved" : "new"),
-      h("div", null, lines(change, title, [raised, change.beyond && limitWords(change), `Pending round ${round}, ${moment(time)}`])),
+      h("div", null, lines(change, title, [raised, change.beyond && limitWords(change), `Pending ${change.fed ? "fed round" : `round ${round}`}, ${moment(time)}`])),
     );
   };
   const [shown, turner] = pages("unsaved alarms", worstFirst(unsaved.toReversed()), changed);

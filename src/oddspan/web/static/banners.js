@@ -32,6 +32,7 @@ const aboutFeed = ({ fedStale }) => fedStale?.length > 0 && banner("warning", ..
 const ofEachSide = (about) => ({ scene }) => scene?.sides.map(about);
 
 function aboutVerdict({ view, title }) {
+  if (view.round === null) return null;
   if (view.status === "refused") return banner("warning", sentence(`${title} has no verdict`), sentence(view.reason));
   if (view.status !== "incomplete") return null;
   const meaning = `The outliers shown are proved over ${count(view.covered)} readings, but there may be more.`;

@@ -94,9 +94,9 @@ function runRow(run, runs, intervalSeconds) {
 
 /** `rises` are the sensor's own events. A shared limit alarm may be older than the sensor's part in it. */
 function episode(alarm, rises) {
-  const when = (round, time) => [roundLink(round, `round ${round}`, alarm.id), ` (${moment(time)})`];
+  const when = (round, time) => alarm.fed ? `the fed round of ${moment(time)}` : [roundLink(round, `round ${round}`, alarm.id), ` (${moment(time)})`];
   const own = alarm.kind === "limit" && rises.find((each) => each.alarm === alarm.id);
-  const joined = own && own.round > alarm.raised_round && [", and for this sensor in ", when(own.round, own.time)];
+  const joined = own && (alarm.fed ? Date.parse(own.time) > Date.parse(alarm.raised) : own.round > alarm.raised_round) && [", and for this sensor in ", when(own.round, own.time)];
   const raised = [when(alarm.raised_round, alarm.raised), joined];
   const cleared = alarm.cleared !== null && [", cleared in ", when(alarm.cleared_round, alarm.cleared)];
   const again = alarm.escalated && [", again in ", when(alarm.escalated.round, alarm.escalated.time)];

@@ -111,8 +111,8 @@ export function logList({ chosen, roster, events, revisions, pins, works, act, c
     title: event.reading ? sensorLink(alarmTitle(event), event.number) : alarmTitle(event),
     words: happened(event),
   });
-  const line = ({ round, time, number, title, words }) =>
-    row([round === undefined ? clock(time) : roundLink(round, clock(time), number), title, words]);
+  const line = ({ round, fed, time, number, title, words }) =>
+    row([round === undefined || fed ? clock(time) : roundLink(round, clock(time), number), title, words]);
   const headings = [
     ["UTC", "time"],
     ["Alarm", "subject"],

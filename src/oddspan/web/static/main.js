@@ -227,10 +227,13 @@ function renderSite(site, chosen, stale) {
     .join("; ");
   // By the true time, works begin and end in a standstill too. It counts in steps of 10 s.
   const works = want("the works", "/api/works", `${version} ${status?.now?.slice(0, -2)}`).value;
-  showSummary(roster.site, scene, alarms, { held, stale, fedStale: fedStaleness(stations, site), works, status, unsaved: unsavedNews(alarms, unsaved) });
+  const fedStale = fedStaleness(stations, site);
+  const lastFed = round === null ? fedView : status?.last_fed && want("the last fed round", "/api/fed/view", status.fed).value;
+  const newestFed = { channels: {}, ...lastFed, fed: true, stale: Boolean(fedStale) || !lastFed };
+  showSummary(roster.site, scene, alarms, { held, stale, fedStale, works, status, unsaved: unsavedNews(alarms, unsaved) });
   showLists({
     ...{ site: roster.site, roster, scene, newest: stream.newest && { ...stream.newest, stale }, status, alarms, shelves, pending, unsaved },
-    ...{ chosen, selected, held, watched, works, act, changed, mesh },
+    ...{ newestFed, chosen, selected, held, watched, works, act, changed, mesh },
     // These are asked for only while their tab is open.
     absences: () =>
       held && round < saved
