@@ -15,6 +15,9 @@ T = TypeVar("T")
 _BATCH: Final = 256
 _BATCH_BYTES: Final = 256 * 1024
 """Stopping the station waits for a batch, and rounds with long lists are slow to take."""
+_NOTES_AT_A_READ: Final = 64
+_NOTES_BYTES: Final = 1 << 20
+"""A batch ends with the read that passes this. A note of medians can have 100 KB."""
 
 
 class ReadableLog(Protocol):
@@ -30,7 +33,11 @@ def first_rounds(log: ReadableLog, rounds: range) -> Sequence[RoundRecord]:
 
 
 def first_notes(log: ReadableLog, notes: range, most: int = _BATCH) -> Sequence[Note]:
-    return _some(log.notes(notes.start, min(most, len(notes)))) if notes else ()
+    found, size, notes = list[Note](), 0, notes[:most]
+    while (rest := notes[len(found) :][:_NOTES_AT_A_READ]) and size < _NOTES_BYTES:
+        found += (read := _some(log.notes(rest.start, len(rest))))
+        size += sum(len(note.body) for note in read)
+    return found
 
 
 def first_records(log: ReadableLog, rounds: range, notes: range) -> Iterator[LogRecord]:
