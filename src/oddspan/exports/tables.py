@@ -4,6 +4,7 @@ import csv
 import re
 from bisect import bisect_right
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from functools import cache
 from itertools import chain, filterfalse, islice
 from pathlib import Path
 from typing import TYPE_CHECKING, Final, Literal
@@ -267,6 +268,7 @@ def write_frames(path: Path, parts: Iterable["pl.DataFrame"], format: str) -> No
 
     if format == "parquet":
         return write_parts(path, parts)
+    spelt = cache(inert)
     with path.open("w", encoding="utf-8-sig" if format == "csv" else "utf-8", newline="") as out:
         for number, part in enumerate(parts):
             part = with_text_times(part)
@@ -276,8 +278,9 @@ def write_frames(path: Path, parts: Iterable["pl.DataFrame"], format: str) -> No
             if number == 0:
                 csv.writer(out, quoting=csv.QUOTE_NONNUMERIC).writerow(map(inert, part.columns))
             if "sensor" in part.columns and not part["sensor"].dtype.is_float():
+                names = part["sensor"].unique().to_list()
                 part = part.with_columns(
-                    part["sensor"].replace({x: inert(x) for x in part["sensor"].unique()})
+                    part["sensor"].replace({x: y for x in names if (y := spelt(x)) != x})
                 )
             out.write(part.write_csv(include_header=False, quote_style="non_numeric", line_terminator="\r\n"))
 
