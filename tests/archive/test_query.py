@@ -4,7 +4,7 @@ import csv
 import io
 import json
 from collections import defaultdict
-from datetime import timedelta
+from datetime import timedelta, timezone
 from statistics import median
 
 import polars as pl
@@ -152,6 +152,14 @@ def test_http_gives_plain_json_and_csv(cluster):
     assert answered(url, since="2031-01-01") == []
     statuses = [http.get(f"{url}?{each}").status_code for each in ("sensor=G0", "channel=x", "interval=0h")]
     assert statuses == [404, 422, 422]
+
+
+def test_http_takes_a_time_and_an_interval_as_pandas_writes_them_into_a_url(cluster):
+    url, since = f"{cluster.urls[0]}/api/archive", TABLE[len(TABLE) // 2][1]
+    local = since.astimezone(timezone(timedelta(hours=5))).isoformat()
+    for theirs, own in ("1D", "1d"), ("1W", "1w"):
+        wanted = answered(url, since=f"{since:%FT%TZ}", interval=own)
+        assert wanted and http.get(f"{url}?since={local}&interval={theirs}").json() == wanted
 
 
 @pytest.mark.parametrize("ending", ["csv", "jsonl", "parquet"])

@@ -13,7 +13,8 @@ from oddspan.protocol.medians import BLOCK_MS
 Form = Literal["long", "wide", "gaps"]
 
 _UNITS_MS: Final = {"ms": 1, "s": 1000, "m": 60_000, "h": 3_600_000, "d": 86_400_000}
-_INTERVAL: Final = re.compile(r"([1-9][0-9]{0,3})(ms|s|m|h|d|w|mo|y)")
+_INTERVAL: Final = re.compile(r"([1-9][0-9]{0,3})(ms|s|m|h|d|w|mo|y|D|W)")
+"""The last two are pandas' spellings."""
 
 
 @dataclass(frozen=True)
@@ -54,6 +55,6 @@ class ArchiveQuery:
         """The interval in whole blocks, or in the calendar's units. Grafana asks for any length."""
         if not (parts := _INTERVAL.fullmatch(self.interval)):
             raise UserError(f"the interval {self.interval[:60]!r} is not such as 4h, 1d, 1w, 1mo or 1y")
-        if parts[2] not in _UNITS_MS:
-            return self.interval
-        return f"{4 * math.ceil(int(parts[1]) * _UNITS_MS[parts[2]] / BLOCK_MS)}h"
+        if (unit := parts[2].lower()) not in _UNITS_MS:
+            return parts[1] + unit
+        return f"{4 * math.ceil(int(parts[1]) * _UNITS_MS[unit] / BLOCK_MS)}h"

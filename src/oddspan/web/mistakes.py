@@ -1,5 +1,6 @@
 """What is wrong with a request, in a few plain words."""
 
+import re
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from datetime import datetime
@@ -38,11 +39,15 @@ _WORDS: Final = {
 }
 
 
+_LOST_PLUS: Final = re.compile(r"(T[\d:.]+) (\d\d:?\d\d)$")
+"""In a URL, the plus of a zone such as +01:00 stands for a space unless it was escaped."""
+
+
 def _from_iso(given: object) -> datetime:
     """Left to itself, pydantic takes any number for Unix seconds, even the date 20270308."""
     if isinstance(given, str):
         with suppress(ValueError):
-            return datetime.fromisoformat(parsed(given).isoformat())
+            return datetime.fromisoformat(parsed(_LOST_PLUS.sub(r"\1+\2", given)).isoformat())
     raise PydanticKnownError("datetime_type")
 
 
