@@ -35,6 +35,11 @@ class NoteLog(Protocol):
     def notes_named(self, prefix: str) -> Sequence[int]: ...
 
 
+def verdict_notes(log: NoteLog) -> list[int]:
+    """The numbers of the late verdicts and the fed rounds, in order."""
+    return sorted(number for prefix in (LATE, FED) for number in log.notes_named(prefix))
+
+
 class Brought(NamedTuple):
     """The readings that one verdict was the first to have."""
 
@@ -93,9 +98,7 @@ class SavedReadings:
         """Where such verdicts come often, the next notes have them, and the index need not be read again."""
         first = self._numbers[-1] + 1 if self._numbers else 0
         found = [each.number for each in self._log.notes(first, _NEAR_NOTES) if is_verdict(each)]
-        if len(found) < wanted:
-            found = sorted(n for prefix in (LATE, FED) for n in self._log.notes_named(prefix) if n >= first)
-        return found
+        return found if len(found) >= wanted else [n for n in verdict_notes(self._log) if n >= first]
 
     def rounds_of_late(self, part: slice = slice(None)) -> list[int]:
         """Those with which the verdicts are served that the log counts as late."""

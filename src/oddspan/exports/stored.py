@@ -18,7 +18,7 @@ from oddspan.api.fetches import FetchViews
 from oddspan.api.long import whole
 from oddspan.api.models import Intervals, Overview
 from oddspan.api.periods import NEVER_MS, Periods
-from oddspan.api.readings import STAND_IN, SavedReadings
+from oddspan.api.readings import STAND_IN, SavedReadings, verdict_notes
 from oddspan.api.revisions import RevisionViews
 from oddspan.api.times import Times
 from oddspan.api.trends import with_histograms
@@ -35,7 +35,7 @@ from oddspan.legacy.convert import LogConversion
 from oddspan.log.database import StoreError
 from oddspan.log.decision import revision_of, time_of
 from oddspan.log.fetches import HISTORY, SNAPSHOT, histories_of
-from oddspan.log.late import FED, LATE, fed_id
+from oddspan.log.late import fed_id
 from oddspan.log.reader import StoreReader
 from oddspan.log.record import ANOTHER_SITE, RoundRecord
 from oddspan.log.revisions import read_history, read_revisions
@@ -98,8 +98,7 @@ class StoreSource:
             return [self._times.ms(number, stored.get(number)) for number in rounds]
 
         readings = SavedReadings(self._reader, self._times, times_ms)
-        numbers = (number for prefix in (LATE, FED) for number in self._reader.notes_named(prefix))
-        late = sum(number < self._tip.notes for number in numbers)
+        late = sum(number < self._tip.notes for number in verdict_notes(self._reader))
         while readings.advance(self.saved(), late):
             pass
         return readings

@@ -22,6 +22,7 @@ from oddspan.alarms.panel import Panel
 from oddspan.alarms.rules import Tracker
 from oddspan.api.backend import Backend, LateVerdict, Unavailable
 from oddspan.api.models import Change, Status
+from oddspan.api.readings import verdict_notes
 from oddspan.api.watch import StatusWatch
 from oddspan.errors import DecodeError
 from oddspan.history.episodes import NumberedEvent
@@ -238,8 +239,8 @@ class RecentAlarms:
         self._views = views
         self._forecast: _Forecast | None = None
         self._recounts = 0
-        self._late = 0
-        """How many of the saved late verdicts are behind the forecast."""
+        self._notes, self._late = list[int](), 0
+        """The numbers of the saved late verdicts and fed rounds, and how many are behind the forecast."""
         self._first = 0
         """The rounds before it are taken to be told."""
 
@@ -251,7 +252,9 @@ class RecentAlarms:
         rounds = 0 if status.last_saved is None else status.last_saved + 1
         # Until the work is whole, an error or a cancellation must make the next call begin again.
         forecast, self._forecast = self._forecast, None
-        recounts = self._backend.recounts()
+        recounts, verdicts = self._backend.recounts(), status.late + status.fed
+        if forecast is None or len(self._notes) < verdicts:
+            self._notes = await asyncio.to_thread(verdict_notes, self._backend)
         if forecast is None or (forecast.is_whole and (forecast.is_outdated or recounts != self._recounts)):
             self._recounts = recounts
             if told_rounds is None:
@@ -259,8 +262,8 @@ class RecentAlarms:
             self._first = max(told_rounds, rounds - RECENT_ROUNDS)
             panel = Panel(Tracker(rounds=max(self._first - RECENT_ROUNDS, 0)))
             forecast = _Forecast(self._backend, self._views, panel, [])
-            self._late = await asyncio.to_thread(self._late_before, forecast.rounds, status.late)
-        while self._late < status.late:
+            self._late = await asyncio.to_thread(self._late_before, forecast.rounds, verdicts)
+        while self._late < verdicts:
             late = await asyncio.to_thread(self._saved_late, self._late)
             await self._take_saved(forecast, late.rounds_before)
             await asyncio.to_thread(forecast.take_late, late.verdict)
@@ -269,8 +272,8 @@ class RecentAlarms:
         if pending:
             await forecast.take_pending()
         self._forecast = forecast
-        # A late verdict's alarm bears the number of the round before it.
-        return [each for each in forecast.raised if each.change.round + each.change.late >= self._first]
+        # A note's alarm bears the number of the round before it.
+        return [x for x in forecast.raised if x.change.round + (x.change.late or x.change.fed) >= self._first]
 
     def forget(self) -> None:
         self._forecast = None
@@ -293,7 +296,7 @@ class RecentAlarms:
         return bisect_left(range(count), round, key=lambda each: self._saved_late(each).rounds_before)
 
     def _saved_late(self, number: int) -> LateVerdict:
-        for note in self._backend.late(number, 1):
+        for note in (each for n in self._notes[number : number + 1] for each in self._backend.notes(n, 1)):
             return LateVerdict(note.rounds_before, verdict_of(note))
         raise Unavailable("this station is copying its log again")
 

@@ -110,7 +110,7 @@ class UncomparedSensors:
         for saved_at, verdict in self._verdicts(rounds, late):
             if verdict is None:
                 self._sensors = {}  # It may have compared any of them.
-            elif saved_at >= rounds - back:
+            elif saved_at >= rounds - back and not verdict.fed:
                 self._take(verdict, sites[verdict.revision], saved_at)
         self._sensors = {n: each for n, each in self._sensors.items() if each.saved_at >= rounds - memory}
 
