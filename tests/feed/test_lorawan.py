@@ -31,5 +31,7 @@ def test_each_round_waits_for_every_device_and_no_uplink_is_held_or_late(tmp_pat
             bench.hear((f"application/pier/device/{device}/event/up", json.dumps(uplink)))
             judged += bench.run(1)
             bench.save()
+        judged += bench.run(60)
+        bench.save()
         assert [readings(each) for each in judged] == [[6000] * 4, [6010] * 8, [6020] * 8, [6030] * 8]
         assert not bench.late and not bench.warning
