@@ -14,7 +14,7 @@ from functools import lru_cache
 from typing import Final
 
 from oddspan.detect.bits import Reader, Writer
-from oddspan.mesh.mac.hopping import draw, frequency
+from oddspan.mesh.mac.hopping import draw
 from oddspan.mesh.mac.link import Broadcast, Link, Message, Outgoing
 from oddspan.mesh.timetable import CENSUS_ROUNDS
 from oddspan.protocol.radio import BROADCAST, FREQUENCIES, LISTEN_ALL, Steps
@@ -129,10 +129,14 @@ def _stretches(link: Link) -> tuple[int, int]:
 
 @lru_cache(8192)  # Every neighbour asks.
 def _probes(node: int, number: int, first: int, length: int) -> tuple[int, ...]:
-    """The cells of a node's in this round: one in each stretch of this length, from the slot `first` on."""
+    """The cells of a node's in this round: one in each stretch of this length, from the slot `first` on.
+
+    A collision would count against a sound link. So each `length` nodes in a row share out the slots, and
+    16 such rows the frequencies. A roster mostly follows the bridge. Any other collides as by chance.
+    """
     return tuple(
-        first + probe * length + draw(length, node, number, probe) << 4
-        | (frequency(node, 0) + 5 * (number % CENSUS_ROUNDS * _PROBES + probe)) % FREQUENCIES
+        first + probe * length + (node + draw(length, node // length, number, probe)) % length << 4
+        | (node // length + 5 * (number % CENSUS_ROUNDS * _PROBES + probe)) % FREQUENCIES
         for probe in range(_PROBES if length > 1 else 0)
     )
 
