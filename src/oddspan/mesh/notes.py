@@ -26,18 +26,21 @@ class SeatTrouble(NamedTuple):
     schedule: ScheduleId
     rounds: int
     failures: int
+    is_fresh: bool = False
+    """Its parent has only just fallen silent, and will likely be inviting it."""
 
     def encode(self) -> bytes:
         out = Writer()
         write_schedule(out, self.schedule)
         out.number(self.rounds, 6)
         out.number(self.failures, 3)
+        out.flag(self.is_fresh)
         return out.to_bytes()
 
     @staticmethod
     def decode(body: bytes) -> "SeatTrouble":
         source = Reader(body)
-        return SeatTrouble(read_schedule(source), source.number(6), source.number(3))
+        return SeatTrouble(read_schedule(source), source.number(6), source.number(3), source.flag())
 
 
 def receipt_for(route: Route, fallback: Fallback | None = None) -> bytes:

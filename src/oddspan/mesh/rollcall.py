@@ -1,7 +1,8 @@
 """A parent invites a child that has fallen silent, as that may have rebooted.
 
 It knows rounds before the gateway could ask it to. Whoever stays away is left to the gateway, which can try
-other neighbours.
+other neighbours. But most silent children have only lost their link. They complain of that by another way, and
+the gateway then tells their parents to stop.
 """
 
 from collections.abc import Collection, Hashable
@@ -26,6 +27,10 @@ class RollCall:
         self._silent: dict[Hashable, int] = {}
         self._before = max(_LANES) + 1
         """For how many rounds a child that is silent in the next one is taken to have been so already."""
+
+    def end(self) -> None:
+        """For those that are silent now."""
+        self._silent = dict.fromkeys(self._silent, max(_LANES))
 
     def wake(self) -> None:
         self._silent, self._before = {}, 1

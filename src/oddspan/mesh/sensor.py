@@ -494,7 +494,7 @@ class Sensor:
         elif child.tells_trouble(self._seats.is_adopted) or unsure:
             self._complained = link.round
             notes[Topic.TROUBLE, link.node] = SeatTrouble(
-                route.schedule, child.rounds, child.failures
+                route.schedule, child.rounds, child.failures, child.is_newly_silent
             ).encode()
         if self._sweeper.deaf_rounds >= _DEAF_ROUNDS:
             self._sweeper.deaf_rounds, gateway = 0, [way.node for way in self.held.fallback.ways[:1]]
@@ -590,7 +590,10 @@ class Sensor:
         lanes = self._roll_call.lanes(silent, self.held.route.backup.fading)
         if lanes and not (self._seats.planned.silent_rounds or self._uncalled):
             for lane in range(lanes):
-                self._take_on(Invite(lane, period=1, rounds=1, spread=False, local=not route.role))
+                self._take_on(self._own_invite(lane))
+
+    def _own_invite(self, lane: int) -> Invite:
+        return Invite(lane, period=1, rounds=1, spread=False, local=not self.held.route.role)
 
     def _invite(self) -> Steps[None]:
         link, onward = self.link, self._forwarder.sleepers
@@ -657,6 +660,9 @@ class Sensor:
             self._recorder.order(self.medians.order(update.fetch) if self.medians else update.fetch)
         if update.census:
             link.census, self._notes[Topic.ORDERED, link.node] = update.census, b""
+        if update.all_heard:
+            self._roll_call.end()
+            self._invites = [each for each in self._invites if each[1] != self._own_invite(each[1].lane)]
         if update.invite:
             self._take_on(update.invite)
         return update.parcels(held.depth)

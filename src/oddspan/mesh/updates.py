@@ -70,6 +70,8 @@ class Update(NamedTuple):
     """The codes of the spans of its history that it is to send. A nested update has none."""
     receipt: bytes | None = None
     """For `route`, if its parent's receipt stands for this one. It sends its own only if that differs."""
+    all_heard: bool = False
+    """The gateway hears all its children, so it need not invite those that are silent."""
 
     def encode(self, node: int) -> bytes:
         out = Writer()
@@ -124,6 +126,7 @@ def _write_update(out: Writer, update: Update, node: int, nest: _Nest | None) ->
         _write_if(out, update.mend, lambda mend: _write_mend(out, mend, node))
         out.flag(update.polite)
         out.flag(update.recast)
+        out.flag(update.all_heard)
         _write_if(out, update.plan, lambda plan: write_question(out, plan, _PLAN_EPOCH))
         _write_if(out, update.links, lambda links: _write_links(out, links, node))
         _write_if(out, update.letter, out.blob)
@@ -148,6 +151,7 @@ def _read_update(source: Reader, heading: Heading, node: int, nest: _Nest | None
             mend=_read_mend(source, node) if source.flag() else None,
             polite=source.flag(),
             recast=source.flag(),
+            all_heard=source.flag(),
             plan=read_question(source, _PLAN_EPOCH) if source.flag() else None,
             links=_read_links(source, node) if source.flag() else None,
             letter=source.blob() if source.flag() else None,

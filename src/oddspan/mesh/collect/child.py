@@ -108,7 +108,11 @@ class Child:
             self._told = self.failures / rounds
         turns, rest = divmod(self.silent_rounds, _REMINDING_ROUNDS)
         reminds = not rest and bool(turns % 2 if is_adopted else turns)
-        return worse or reminds or self.silent_rounds == _SILENT_ROUNDS
+        return worse or reminds or self.is_newly_silent
+
+    @property
+    def is_newly_silent(self) -> bool:
+        return self.silent_rounds == _SILENT_ROUNDS
 
     @property
     def sent_first(self) -> Values:

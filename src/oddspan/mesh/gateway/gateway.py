@@ -561,6 +561,7 @@ class Gateway:
                 elif topic == Topic.TROUBLE:
                     shifts.note_trouble(node, trouble := SeatTrouble.decode(body))
                     self._earshot.note_trouble(node, trouble)
+                    self._upkeep.note_trouble(node, trouble)
                     self._logkeeper.note_trouble(self.link.round, node, trouble)
                 elif topic == Topic.METER:
                     shifts.note_meter(node, decode_mean_uc(body), self.link.round)

@@ -22,6 +22,7 @@ from oddspan.mesh.gateway.served import ServedSensors
 from oddspan.mesh.gateway.shifts import AWAY_ROUNDS, UPDATES_A_ROUND
 from oddspan.mesh.mac import beacons
 from oddspan.mesh.mac.link import Link
+from oddspan.mesh.notes import SeatTrouble
 from oddspan.mesh.planner.wear import GENTLE
 from oddspan.mesh.routes import UNDECIDED, Neighbour, Route, SensorCluster
 from oddspan.mesh.timetable import HELPERS_LANE, TRAIN_LANES
@@ -50,6 +51,8 @@ _RECEIPT_ROUNDS: Final = 6
 """An update is sent again if it has shown no effect in so many rounds. Nine in ten have by then."""
 _URGENT_ROUNDS: Final = 2
 """The same for one on which a part of the trunk depends."""
+_FEW_ORPHANS: Final = 6
+"""Where more lose their parents in a round, the parcels that would stop those parents' invites get lost too."""
 
 
 def _has_turn(since: int, number: int) -> bool:
@@ -69,6 +72,8 @@ class Upkeep:
         self._inviting = 0
         """Until this round it is a sensor's helper itself."""
         self._knock: Neighbour | None = None
+        self._orphans: set[int] = set()
+        """The sensors whose parents have just fallen silent."""
         self._busy: dict[int, int] = {}
         """The sensors that it has lately sent long parcels through, and when."""
         under_way = LATEST_ROUNDS if is_cramped(link.timetable) else _URGENT_ROUNDS + 2
@@ -90,6 +95,10 @@ class Upkeep:
     def note_undelivered(self, sensors: Set[int]) -> None:
         ledger = self._shifts.ledger
         self._shifts.doubt_routes(self._bundles.doubt(sensors) - ledger.owed)
+
+    def note_trouble(self, sensor: int, trouble: SeatTrouble) -> None:
+        if trouble.is_fresh and trouble.schedule == self._shifts.ledger.current.name:
+            self._orphans.add(sensor)
 
     def note_answers(self, helper: int, sensors: list[int]) -> None:
         self._shifts.note_answers(helper, sensors, self._link.round)
@@ -158,6 +167,14 @@ class Upkeep:
         self._busy = {node: left for node, left in self._busy.items() if left + BUSY_ROUNDS > number}
         self._senders.appendleft({})
         self._shifts.penalties.age()
+
+    def _needless_inviters(self) -> set[int]:
+        """The parents of the latest orphans, unless they or any of their children have lately gone missing."""
+        routes, since, orphans = self._shifts.ledger.current.routes, self._absences.since, self._orphans
+        self._orphans = set()
+        lately = (node for node, first in since.items() if self._link.round - first < AWAY_ROUNDS)
+        parents, needed = ({routes[n].parent for n in each if n in routes} for each in (orphans, lately))
+        return (self._absences.own & parents) - needed - since.keys() if len(orphans) <= _FEW_ORPHANS else set()
 
     def _urgent(self) -> set[int]:
         """The sensors that are owed something on which others depend, now or within a few rounds."""
@@ -279,7 +296,8 @@ class Upkeep:
         post.fetcher.adrift = shifts.adrift() if post.fetcher.summons else ()
         fetches = post.fetcher.due(link.round, absences.own, absences.since)
         owed = routes | mends | plans | orders
-        if not (owed or invites or letters or fetches):
+        inviters = self._needless_inviters()
+        if not (owed or invites or inviters or letters or fetches):
             return
 
         abroad = {node for node, since in absences.elsewhere.items() if link.round - since >= STAY_ROUNDS}
@@ -292,6 +310,7 @@ class Upkeep:
             )
             return own._replace(
                 invite=invites.get(node),
+                all_heard=node in inviters,
                 mend=self._mend(node) if node in mends else None,
                 plan=plan if node in plans or node in heirs else own.plan,
                 letter=post.letter(node, link.round) if node in letters else None,
@@ -344,11 +363,11 @@ class Upkeep:
         first, rest = (letters, owed) if len(letters) <= _FEW_LETTERS else (set[int](), letters)
         if self._is_mending_a_cut():
             rest, fetches = mends, set()
-        alone = {*letters, *fetches, *invites, *urgent, *mends, *away, *due}
+        alone = {*letters, *fetches, *invites, *inviters, *urgent, *mends, *away, *due}
         (bundles := self._bundles).form(shifts.latest, ledger.fallbacks, routes - alone, self._busy)
         others = [mends - away.keys(), fetches, rest - bundles.nested]
         dispatch.pack(
-            {*first, *invites, *(urgent & owed)},
+            {*first, *invites, *inviters, *(urgent & owed)},
             others,
             _MOST_PARCELS,
             lambda node: bundles.update(node, update).encode(node),
