@@ -60,7 +60,7 @@ class Recorder:
         "_next",
         "_parts",
         "_ring",
-        "_turn",
+        "_turns",
         "_version",
         "_versions",
         "orders",
@@ -72,7 +72,9 @@ class Recorder:
         self._ring = array("H", [NoValue.RESTARTED.value]) * (recent_rounds(round_slots) + FETCHING_ROUNDS)
         self._medians = array(archive.typecode, archive.medians)
         self._hours, self._versions = archive.hours, archive.versions
-        self._booted = self._next = self._version = self._turn = -1
+        self._booted = self._next = self._version = -1
+        self._turns: tuple[tuple[int, int], ...] = ()
+        """For each summons that it has yet to answer: in which round it will, and the span."""
         self._parts: tuple[int, ...] = ()
         self.summons = 0
         """The one that it passes on."""
@@ -152,16 +154,16 @@ class Recorder:
 
     def summon(self, summons: int, node: int) -> None:
         """It draws its turn from the rounds that are left, as no relay could hold all replies at once."""
-        if summons > self.summons and (left := (summons >> _AGE_BITS) + 1 - self._next) > 0:
-            self.summons, self._turn = summons, self._next + draw(left, node // _TURN_SENSORS, self._next)
+        last, age = divmod(summons, 1 << _AGE_BITS)
+        if summons > self.summons and (left := last + 1 - self._next) > 0:
+            turn = self._next + draw(left, node // _TURN_SENSORS, self._next)
+            self.summons, self._turns = summons, (*self._turns, (turn, RecordedSpan(last - age).code))
 
     def reply(self, node: int) -> dict[tuple[int, int], bytes]:
         """This round's note, if one is due."""
-        last, age = divmod(self.summons, 1 << _AGE_BITS)
-        if 0 <= self._turn < self._next:
-            self._turn = -1
-            self.order([RecordedSpan(last - age).code])
-        if last < self._next:
+        self.order(code for turn, code in self._turns if turn < self._next)
+        self._turns = tuple(each for each in self._turns if each[0] >= self._next)
+        if self.summons >> _AGE_BITS < self._next:
             self.summons = 0
         if not self.orders:
             return {}

@@ -62,12 +62,10 @@ def test_a_snapshot_keeps_a_small_bridge_under_a_fifth_of_raw(tmp_path, seed):
     assert max(row.air_bytes / row.raw_bytes for row in scene.played.radio[24:]) < 0.2
 
 
-@known_issue("while one summons lasts, the next snapshot is ordered from each sensor singly")
 def test_overlapping_snapshots_keep_a_small_bridge_under_a_fifth_of_raw(tmp_path):
     write_generated(tmp_path / "site", Bridge(spans=1, sensors_per_span=500, rounds=44, seed=1))
     scene = Scene(load_site(tmp_path / "site")).play({24: snapshot_of(23), 32: snapshot_of(31)})
-    with symptom():
-        assert max(row.air_bytes / row.raw_bytes for row in scene.played.radio[24:]) < 0.2
+    assert max(row.air_bytes / row.raw_bytes for row in scene.played.radio[24:]) < 0.2
 
 
 @known_issue("its replies share the standing pass")

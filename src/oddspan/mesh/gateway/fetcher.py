@@ -48,8 +48,10 @@ class Fetcher:
         self._ordered: dict[int, tuple[int, int]] = {}
         """By sensor, until which round a reply is awaited, and how many orders have brought none."""
         self.summons = 0
-        self._summoned = self._last = -1
-        """Its span, and its last round."""
+        self._summoned: dict[int, int] = {}
+        """The spans of those that are being answered, each with its last round."""
+        self._next: list[int] = []
+        """The one that waits for the next summons. Any further one would wait too long, and is ordered."""
         self._summonses = Counter[int]()
         self.adrift: Container[int] = ()
         """The sensors to which no parent will pass the summons. They get orders meanwhile."""
@@ -87,21 +89,22 @@ class Fetcher:
             self._came = {key: body for key, body in self._came.items() if key[0] in wanted.get(key[1], ())}
             self._ordered = {sensor: each for sensor, each in self._ordered.items() if sensor in wanted}
             self._summonses = Counter({code: self._summonses[code] for code in finish.wanted})
-        self.summons *= number < self._last
-        if number <= self._last:  # Long notes may take one more round.
-            return
-        self._summoned = -1
+        self._summoned = {code: last for code, last in self._summoned.items() if number <= last}
+        last = max(self._summoned.values(), default=-1)
+        self.summons *= number < last  # Long notes may take one more round.
         lacking = Counter(code for sensor in self._reached(own, missing) for code in self._lacking(sensor))
-        for code, count in lacking.items():
-            is_wide = count * _SUMMONS_PART > len(own) and (span := RecordedSpan.of(code)) == RecordedSpan(
-                span.first
-            )
-            if is_wide and self._summonses[code] < _MOST_SUMMONSES:
-                self._summonses[code] += 1
-                rounds = _SPREADING_ROUNDS + max(_REPLYING_ROUNDS, len(own) // _ROUND_REPLIES)
-                self._summoned, self._last = code, number + rounds
-                self.summons = summons_for(span.first, self._last)
-                return
+        wide = [code for code, count in lacking.items() if count * _SUMMONS_PART > len(own)]
+        wide = [code for code in wide if self._may_summon(code)]
+        replying = max(_REPLYING_ROUNDS, len(own) // _ROUND_REPLIES)
+        if wide and number + replying >= last:  # The last one has spread.
+            code, last = wide.pop(0), number + _SPREADING_ROUNDS + replying
+            self._summonses[code] += 1
+            self._summoned[code], self.summons = last, summons_for(RecordedSpan.of(code).first, last)
+        self._next = wide[:1]
+
+    def _may_summon(self, code: int) -> bool:
+        is_one_round = (span := RecordedSpan.of(code)) == RecordedSpan(span.first)
+        return is_one_round and code not in self._summoned and self._summonses[code] < _MOST_SUMMONSES
 
     def _lacking(self, sensor: int) -> list[int]:
         return [code for code in self._wanted.get(sensor, ()) if (code, sensor) not in self._came]
@@ -114,7 +117,8 @@ class Fetcher:
         return *self._spans(sensor), *medians
 
     def _spans(self, sensor: int) -> list[int]:
-        return [code for code in self._lacking(sensor) if code != self._summoned or sensor in self.adrift]
+        lacking = (code for code in self._lacking(sensor) if code not in self._next)
+        return [code for code in lacking if code not in self._summoned or sensor in self.adrift]
 
     def due(self, number: int, own: Set[int], missing: Container[int]) -> set[int]:
         """The sensors that should get an order now. One that is missing gets it when it is back."""
