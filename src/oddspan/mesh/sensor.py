@@ -278,6 +278,7 @@ class Sensor:
                 self._notes = cargo.notes = cargo.notes | self._notes
                 cargo.values, cargo.reports = {}, []
                 yield from self._upkeep()
+                yield from self._carrier.keep_notes()
             if link.timetable.busy_slots < link.timetable.round_slots and standing.state in CONFIRMING:
                 yield from ticks.keep_time(link, self._seats.route(held.route))
             start = link.base + link.timetable.round_slots

@@ -15,6 +15,7 @@ from oddspan.log.fetches import HISTORY
 from oddspan.log.values import values_of
 from oddspan.mesh.collect import relay
 from oddspan.mesh.collect.relay import Relay
+from oddspan.mesh.gateway import fetcher
 from oddspan.settings.schema import Bridge
 from oddspan.site.bridge.write import write_generated
 from oddspan.site.load import load_site
@@ -92,6 +93,20 @@ def test_long_notes_do_not_wait_for_ever_at_a_relay_that_calls_keep_busy(tmp_pat
     """A call that comes first leaves no time for a follow-up. Here every note counts as long."""
     site = site_of(tmp_path, calm(300, 32))
     with patch.object(Relay, "_follow_up", lambda *_: iter(())), patch.object(relay, "_RIDING_BYTES", 0):
+        scene = Scene(site).play({7: snapshot_of(6)})
+    assert scene.snapshots()[0].values == 300
+
+
+def test_a_note_that_a_sensor_takes_after_its_fallback_goes_on_in_the_next_round(tmp_path):
+    """In a small mesh, a late sweep can meet a cell of the downlink. Here nobody is asked twice."""
+    site = site_of(tmp_path, calm(300, 32))
+    with (
+        patch.object(Relay, "_follow_up", lambda *_: iter(())),
+        patch.object(relay, "_RIDING_BYTES", 0),
+        patch.object(fetcher, "_MOST_SUMMONSES", 1),
+        patch.object(fetcher, "_MOST_ORDERS", 0),
+        no_new_schedule(),
+    ):
         scene = Scene(site).play({7: snapshot_of(6)})
     assert scene.snapshots()[0].values == 300
 

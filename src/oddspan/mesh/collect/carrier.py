@@ -1,7 +1,9 @@
 """A sensor's part in collecting one round: its cargo, from the cells to the fallback."""
 
+from contextlib import suppress
 from typing import Final
 
+from oddspan.errors import DecodeError
 from oddspan.mesh.collect import cargo as cargoes
 from oddspan.mesh.collect.cargo import Cargo
 from oddspan.mesh.collect.relay import Relay
@@ -51,6 +53,13 @@ class Carrier:
 
     def _encode(self, cargo: Cargo) -> bytes:
         return cargoes.encode(cargo, self._link.node, self._kinds.count, self._link.round)
+
+    def keep_notes(self) -> Steps[None]:
+        """Of loads that it has acknowledged in a task's cell, too late to pass them on in this round."""
+        for sender, kind, body in (yield from self._link.receive(())):
+            if kind == frames.CARGO:
+                with suppress(DecodeError):
+                    self.cargo.notes |= cargoes.decode(body, sender, self._kinds.count, self._link.round).notes
 
     def unpack(self, messages: list[Message]) -> bool:
         """Returns whether a call has come."""
