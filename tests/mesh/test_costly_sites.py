@@ -13,16 +13,20 @@ from harness.scenes import played, power, routes_of, unreached, wrong_survey
 from harness.sites import edit_site, random_site, site_with_hubs
 from harness.workloads import WORKLOADS
 from oddspan.mesh.gateway.gateway import Gateway
+from oddspan.mesh.planner.graph import _DENSE_LINKS
+from oddspan.mesh.timetable import CENSUS_PERIOD, CENSUS_ROUNDS
+from oddspan.protocol.radio import FREQUENCIES, RECEIVE_UC
 from oddspan.sim.local import play
 from oddspan.site.load import load_site
 
 
-@known_issue("among 500 neighbours the census makes the first rounds dear")
-def test_the_median_sensor_of_a_dense_mesh_lasts_three_years(tmp_path):
+def test_the_median_sensor_of_a_dense_mesh_lasts_three_years_with_a_census_each_day(tmp_path):
     """The median, as shifts cannot relieve half of the sensors."""
-    meters = played(random_site(tmp_path, "disc", 3000, rounds=6, degree=500), warmup=2).meters
-    with symptom():
-        assert np.median(meters.total_uc / meters.rounds) < THREE_YEARS_UC
+    site, calm = random_site(tmp_path, "disc", 3000, rounds=CENSUS_ROUNDS + 2, degree=500), 2
+    census_uc = play(site, rounds=CENSUS_ROUNDS, warmup=0).meters.total_uc
+    meters = played(site, warmup=CENSUS_ROUNDS).meters
+    assert np.median(meters.total_uc / calm + census_uc / CENSUS_PERIOD) < THREE_YEARS_UC
+    assert np.median(census_uc) < 2 * _DENSE_LINKS * FREQUENCIES * RECEIVE_UC + CENSUS_ROUNDS * THREE_YEARS_UC
 
 
 @known_issue("every sensor is heard in every round, which is much of raw in a shallow mesh")

@@ -127,6 +127,16 @@ def test_a_summons_that_is_heard_again_and_again_is_answered_once_and_in_turns()
     assert (len(turns), set(turns)) == (200, set(range(20, 30)))
 
 
+def test_a_second_summons_leaves_the_first_its_turn():
+    for node in range(0, 320, 16):
+        recorder, replies = recorded(range(20)), []
+        for number in range(20, 40):
+            recorder.summon(summons_for(12, 29) if number < 24 else summons_for(15, 33), node)
+            recorder.take(number, 0, 0)
+            replies += [decode_samples(body, 1)[0].value for body in recorder.reply(node).values()]
+        assert sorted(replies) == [12, 15]
+
+
 def test_orders_and_summonses_come_through_their_messages():
     update = Update(census=9, fetch=(RecordedSpan(10**7, 40).code, RecordedSpan(3, 7, True).code))
     assert Update.decode(update.encode(4), Heading((0, 0), 0), 4) == update

@@ -5,10 +5,12 @@ from unittest.mock import patch
 import numpy as np
 import pytest
 
-from harness.scenes import event, played, power, unreached
+from harness.mesh.trunks import cut, long_strip, no_new_schedule
+from harness.scenes import event, played, power, routes_of, unreached
 from harness.sites import random_readings, random_site, write_site
 from oddspan.mesh.collect.cargo import Topic
 from oddspan.mesh.gateway.shifts import Shifts
+from oddspan.mesh.mac import beacons
 from oddspan.mesh.rollcall import RollCall
 from oddspan.site.model import FaultEvent
 
@@ -41,6 +43,21 @@ def test_a_parent_invites_a_child_from_its_first_silent_round_unless_links_fade(
     calm, fading, rounds = RollCall(), RollCall(), ([], [7], [7], [7], [])
     assert [calm.lanes(silent) for silent in rounds] == [0, 1, 1, 2, 0]
     assert [fading.lanes(silent, fading=True) for silent in rounds] == [0, 0, 0, 2, 0]
+
+
+@pytest.mark.parametrize(("is_off", "trains"), [(False, 2), (True, 9)])
+def test_a_parent_stops_inviting_a_child_that_the_gateway_hears(tmp_path, is_off, trains):
+    """Its link has died. Only while a sibling is off are the trains of use."""
+    site = long_strip(tmp_path, 20, loss=0)
+    tree = routes_of(site)
+    leaves = {node: [each for each in own.children if not tree[each].children] for node, own in tree.items()}
+    parent = next(node for node, own in tree.items() if len(leaves[node]) > 1 and not own.spine)
+    child, sibling = leaves[parent][:2]
+    events = cut(site, 8, child, parent), *power(site, [sibling] * is_off, 8, 0, "off")
+    with no_new_schedule(), patch.object(beacons, "invite", wraps=beacons.invite) as invite:
+        decisions = played(site, *events).decisions
+    assert set().union(*map(unreached, decisions)) <= {sibling}
+    assert sum(each.args[0].node == parent and each.args[-1] for each in invite.call_args_list) == trains
 
 
 def test_a_child_on_a_poor_link_costs_its_parent_few_invites():
