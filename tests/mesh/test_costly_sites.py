@@ -15,18 +15,26 @@ from harness.workloads import WORKLOADS
 from oddspan.mesh.gateway.gateway import Gateway
 from oddspan.mesh.planner.graph import _DENSE_LINKS
 from oddspan.mesh.timetable import CENSUS_PERIOD, CENSUS_ROUNDS
-from oddspan.protocol.radio import FREQUENCIES, RECEIVE_UC
+from oddspan.protocol.radio import FREQUENCIES, RECEIVE_UC, SEND_UC
 from oddspan.sim.local import play
+from oddspan.sim.meter import Meters
 from oddspan.site.load import load_site
 
 
 def test_the_median_sensor_of_a_dense_mesh_lasts_three_years_with_a_census_each_day(tmp_path):
     """The median, as shifts cannot relieve half of the sensors."""
-    site, calm = random_site(tmp_path, "disc", 3000, rounds=CENSUS_ROUNDS + 2, degree=500), 2
-    census_uc = play(site, rounds=CENSUS_ROUNDS, warmup=0).meters.total_uc
-    meters = played(site, warmup=CENSUS_ROUNDS).meters
-    assert np.median(meters.total_uc / calm + census_uc / CENSUS_PERIOD) < THREE_YEARS_UC
-    assert np.median(census_uc) < 2 * _DENSE_LINKS * FREQUENCIES * RECEIVE_UC + CENSUS_ROUNDS * THREE_YEARS_UC
+
+    def closing(meters, charges, close_round=Meters.close_round):
+        close_round(meters, charges)
+        rounds_uc.append(meters.last_round()[1].copy())
+
+    rounds_uc = []
+    with patch.object(Meters, "close_round", closing):
+        played(random_site(tmp_path, "disc", 3000, rounds=CENSUS_ROUNDS + 2, degree=500))
+    calm_uc = np.mean(rounds_uc[CENSUS_ROUNDS:], axis=0)
+    census_uc = np.sum(rounds_uc[:CENSUS_ROUNDS] - calm_uc, axis=0)
+    assert np.median(calm_uc + census_uc / CENSUS_PERIOD) < THREE_YEARS_UC
+    assert np.median(census_uc) < FREQUENCIES * (SEND_UC + 2 * _DENSE_LINKS * RECEIVE_UC)
 
 
 @known_issue("every sensor is heard in every round, which is much of raw in a shallow mesh")
