@@ -1,5 +1,9 @@
 """What a gateway believes of each edge's loss: the survey at first, then the census and the sensors'
-troubles."""
+troubles.
+
+A few probes cannot tell a good link from a fair one, so the survey goes on counting. For how much is measured
+too, for each *class* of links that it found alike: their mean loss, and how far they stray from that.
+"""
 
 from collections.abc import Container
 from typing import Final
@@ -11,8 +15,12 @@ from oddspan.mesh.planner.graph import Floats, Graph, Ints
 
 COUNTS: Final = 5
 """For each edge. The last is for engineers alone: its grade in the latest report, counted from 1."""
-_SURVEY_PROBES: Final = 6
-"""The survey counts as so many probes."""
+_SURVEY_PROBES: Final = 2, 6, 16
+"""The survey counts as so many probes: at least, until a census shows more, and at most. With more, the few
+poor links among even ones would hide."""
+_CLASS_LOSSES: Final = np.geomspace(0.012, 0.7, 12)
+_FEW_LINKS: Final = 40
+"""What so many edges show of their class counts as much as the survey's word."""
 _REVERSE_WEIGHT: Final = 0.5
 """Of what was measured in the other direction. One link in eight differs much between the two."""
 _UNMEASURED_LOSS: Final = 0.2
@@ -92,10 +100,31 @@ class Estimates:
     def age(self) -> None:
         self.counts[2:4] *= _TROUBLE_MEMORY
 
+    def _priors(self) -> tuple[Floats, Floats]:
+        """By edge: the loss of its class, and for how many probes that counts.
+
+        What a link's two directions have in common is the link's own. The rest is the noise of its probes,
+        which is greater where links fade.
+        """
+        graph, (probes, lost) = self._graph, self.counts[:2]
+        classes, (least, usual, most) = np.searchsorted(_CLASS_LOSSES, graph.surveyed), _SURVEY_PROBES
+
+        def ratio(parts: Floats, wholes: Floats) -> Floats:
+            ratios: Floats = np.bincount(classes, parts) / np.bincount(classes, wholes).clip(1)
+            return ratios[classes]
+
+        mean = ratio(lost, probes)
+        surplus = lost - mean * probes
+        spread = ratio(surplus * surplus[graph.reverse], probes * probes[graph.reverse]).clip(1e-9)
+        weight = (ratio(surplus**2 - spread * probes**2, probes) / spread).clip(least, most)
+        doubt = _FEW_LINKS / (_FEW_LINKS + np.bincount(classes, probes > 0)[classes])
+        return mean + doubt * (graph.surveyed - mean), weight + doubt * (usual - weight)
+
     def loss(self) -> Floats:
         graph, (probes, lost, tries, failures, _) = self._graph, self.counts
-        tried = _SURVEY_PROBES + probes + _REVERSE_WEIGHT * probes[graph.reverse] + tries
-        lost = _SURVEY_PROBES * graph.surveyed + lost + _REVERSE_WEIGHT * lost[graph.reverse] + failures
+        expected, weight = self._priors()
+        tried = weight + probes + _REVERSE_WEIGHT * probes[graph.reverse] + tries
+        lost = weight * expected + lost + _REVERSE_WEIGHT * lost[graph.reverse] + failures
         # Probes that nearly all failed overrule the survey and the other direction.
         loss = np.maximum(lost / tried, self.counts[1] / probes.clip(1) - 0.25)
         clipped: Floats = (loss + _UNMEASURED_LOSS * (probes == 0) * probes.any()).clip(0, 0.98)
