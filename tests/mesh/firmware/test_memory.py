@@ -11,6 +11,7 @@ import numpy as np
 import pytest
 
 from harness.known import cases, known_issue, symptom
+from harness.mesh.trunks import long_strip
 from harness.scenes import event, played, power, schedule_of, wrong_survey
 from harness.sites import edit_site, random_site, site_with_hubs
 from harness.workloads import WORKLOADS
@@ -18,6 +19,7 @@ from oddspan.detect.bits import Writer
 from oddspan.mesh.collect import cargo as cargoes
 from oddspan.mesh.collect import values
 from oddspan.mesh.collect.cargo import Cargo, Topic
+from oddspan.mesh.collect.members import MOST_ANSWER_BYTES, Members
 from oddspan.mesh.collect.reports import FIRST_PLAN, Label, Report
 from oddspan.mesh.mac import frames
 from oddspan.mesh.mac.link import Link, Message, Outgoing
@@ -196,19 +198,31 @@ def test_a_hubs_state_fits_through_a_census_and_a_schedule(tmp_path):
     assert_fits(site_with_hubs(tmp_path, 1200, 16))
 
 
-UNBOUNDED = known_issue("no rule bounds the summary that an aggregator makes of its own members")
-
-
-@pytest.mark.parametrize("seed", cases(range(2), UNBOUNDED, 1))
+@pytest.mark.parametrize("seed", range(2))
 def test_an_aggregators_state_fits_with_64_channels_that_are_beyond_their_limits(tmp_path, seed):
     query = {"k": 3, "threshold": 5, "top": 20, "low_low": -5, "low": 0, "high": 100, "high_high": 200}
     readings = WORKLOADS["4 modes"](np.random.default_rng(0), 6000, 34)[2][:1]
     channels = {f"c{row}": query for row in range(64)}
     site = random_site(tmp_path, "disc", 6000, degree=60, seed=seed, channels=channels, readings=readings)
     peak, _ = peak_bytes(site, verdicts=unchecked)
-    assert peak < 2 * STATE_BYTES
-    with symptom():
-        assert peak < LIMIT_BYTES
+    assert peak < LIMIT_BYTES and MOST_ANSWER_BYTES < POOL_BYTES
+
+
+def test_members_that_would_make_an_answer_too_long_give_way_and_the_verdict_stays_exact(tmp_path):
+    def answering(members, *arguments, answer=Members.answer):
+        reports = answer(members, *arguments)
+        answers.append((bool(members.kept), sum(map(len, reports[0].summaries)) if reports else 0))
+        return reports
+
+    site, answers = long_strip(tmp_path, 6), []
+    with patch.object(Members, "answer", answering):
+        played(site)
+        most, answers = max(size for _, size in answers) * 3 // 4, []
+        with patch("oddspan.mesh.collect.members.MOST_ANSWER_BYTES", most):
+            decisions = played(site).decisions
+    assert max(size for is_kept, size in answers if is_kept) <= most
+    assert {each.status for each in decisions} <= {"complete", "partial"}
+    assert site.sensors // 2 < min(each.covered for each in decisions) < site.sensors
 
 
 def test_an_aggregators_state_fits_under_packed(tmp_path):

@@ -13,6 +13,8 @@ from oddspan.mesh.routes import Route
 
 _KNOWN_BYTES: Final = 2000
 """Of its children's summaries, it keeps so many through the round."""
+MOST_ANSWER_BYTES: Final = 7400
+"""No sensor's pool has room for a longer one. Its members give way, so that its children's can go on."""
 _DESERTED_PART: Final = 4
 """With under one member in so many it has likely missed a new schedule, and lets their values go on by name.
 Another aggregator may have counted a copy of one, and the gateway could then use none of them."""
@@ -95,6 +97,9 @@ class Members:
             return reports
         label = label_of(route.schedule, route.cluster, self.kept, self._withheld, self._kinds)
         own, *others = combine(label, self.digest, self.kept, question, reports)
+        if self.kept and sum(map(len, own.summaries)) > MOST_ANSWER_BYTES:
+            self.kept = {}
+            return self.answer(question, reports)
         if not self.digest.builds_on_earlier or own.question != question.name:
             return [own, *others]
         parts, before = [each for each in reports if id(each) not in map(id, others)], self._full
