@@ -1,0 +1,58 @@
+# Probes that do not collide, and a survey that is weighed by measurement
+
+*On paper* means the planner on the true links of `traffic` (seed 5101), after a census that is drawn with its collisions and fades. It makes eight trunks and one forest.
+Scored runs are single and short, on seed 5101, with every verdict checked. About 50 µC of their 20 worst is noise.
+
+## The problem
+The aim was the charge that every sensor pays off the trunk. The ledger of `shallow` showed that there is little of it to win ([the floor](cells-floor.md)), and that the worst off pay on the trunk.
+There a hop whose link is worse than believed costs its ends two or three times as much for a whole shift.
+
+A hub has 100 to 250 neighbours, and a probe has 125 slots and 16 frequencies to fall in. So hubs lost 5.9% of the probes on links that lose 1%, and listened for only 9.6 of 16.
+The trunk is made of links between hubs, and its risk rises with the twelfth power of their tries. The planner was choosing among them by noise.
+
+## Probes
+Sensors with consecutive numbers now share out the slots, and 16 such rows the frequencies. A roster that follows the bridge then has no collision within 2,000 sensors. Any other order collides as before.
+Hubs lose 1.2% on those links, and listen for 11.5 probes. That costs the largest 6,000 µC more in each census, or 2 µC a round.
+
+## The survey's weight
+The survey counted as six probes, and as unbiased. But a link that it finds at 4% loses 12% on average, with its notch, and under fades 16 probes are worth about eight.
+The gateway now measures three things for each of 13 classes of surveyed loss: the mean, the covariance of the two directions, and the rest of the variance.
+The last two give the weight of the best linear estimate. It is held between 2 and 16 probes.
+
+| on paper | a trunk hop's true tries | seats' true loss | seats that lose over 15% |
+|---|---|---|---|
+| Before | 1.150 | 3.06% | 1.09% |
+| Probes that do not collide | 1.130 | 2.95% | 0.86% |
+| The same, and the survey counts as 24 | 1.132 | 2.95% | 0.82% |
+| **The same, with measured means and weights** | 1.115 | 2.61% | 0.45% |
+| The truth is known | 1.095 | 2.51% | 0.05% |
+| With fades of 3 s: before | 1.137 | 3.25% | 1.46% |
+| Probes that do not collide | 1.120 | 3.05% | 1.02% |
+| **With measured means and weights** | 1.098 | 2.66% | 0.55% |
+| The truth is known | 1.078 | 2.49% | 0.03% |
+
+## Scores
+Cells are coverage, share of raw and the 20 worst.
+
+| | 2c98d2ff | with the probes alone |
+|---|---|---|
+| `traffic` | 0.99986, 14.6%, 1,212 | 0.99923, 14.2%, 1,099 |
+| `restless` | 0.99908, 16.2%, 1,381 | 0.99895, 16.2%, 1,228 |
+| `shallow` | 0.99994, 20.8%, 1,302 | 0.99990, 20.8%, 1,184 |
+| `steel-fades` | 0.99913, 22.6%, 2,170 | 0.99480, 25.4%, 2,424 |
+
+On `traffic` one round lost an arm, and the others were no worse. `steel-fades` was worse from its first measured schedule on, which I did not trace. The forest then still paid any price to spare a sensor.
+
+SCORES
+
+## What did not pay
+| tried | outcome |
+|---|---|
+| A mixture of 14 losses for each class, fitted by EM | No better than the linear estimate for the trunk: 1.135 tries against 1.133, on two draws |
+| A hub prefers the probes of links that have lost none, or gives up on poor ones | The best quarter of the links between hubs took 1.025 tries either way |
+| A longer memory of poor seats, on links that wander as `restless`'s do | Over a day on paper, 2.85% of the seats lost over 15%, against 3.02%. Most poor seats are newly chosen ones |
+| Counting a shift without complaint as 12 good probes | 2.82% |
+| A few probes in every round, in place of a burst | Not built. At the same cost, knowledge is half a day old on average either way. A first schedule needs all 16 at once |
+| A census less often than daily | Not built. It would save the largest hubs up to 16 µC a round, but nothing else finds a link that has died or mended for good while it was not in use |
+
+**My wrong guess** was that estimates were no lever. A first trial gave the planner the truth in place of a census without collisions, and looked only at the seats.
