@@ -7,7 +7,6 @@ from unittest.mock import patch
 import numpy as np
 import pytest
 
-from harness.known import cases, known_issue, symptom
 from harness.patches import booted, watched
 from harness.scenes import event, played, power, routes_of
 from harness.sites import random_site

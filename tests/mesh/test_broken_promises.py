@@ -27,7 +27,7 @@ def test_a_storm_that_loses_half_of_the_frames_costs_under_one_reading_in_a_hund
         assert coverage(site, decisions[24:]) >= 0.99
 
 
-@known_issue("not traced")
+@known_issue("only a whole new schedule tells the aggregators their members' new versions")
 def test_many_small_revisions_leave_the_radios_charge_as_it_was(tmp_path):
     def mean_uc(folder, revisions):
         write_tables(folder, Bridge(spans=1, sensors_per_span=600, rounds=80, seed=0))

@@ -1,8 +1,8 @@
 """A parent invites a child that has fallen silent, as that may have rebooted.
 
 It knows rounds before the gateway could ask it to. Whoever stays away is left to the gateway, which can try
-other neighbours. But most silent children have only lost their link. They complain of that by another way, and
-the gateway then tells their parents to stop.
+other neighbours. But most silent children have only lost their link. They complain of that by another way,
+and the gateway then tells their parents to stop.
 """
 
 from collections.abc import Collection, Hashable

@@ -59,7 +59,9 @@ class Carrier:
         for sender, kind, body in (yield from self._link.receive(())):
             if kind == frames.CARGO:
                 with suppress(DecodeError):
-                    self.cargo.notes |= cargoes.decode(body, sender, self._kinds.count, self._link.round).notes
+                    self.cargo.notes |= cargoes.decode(
+                        body, sender, self._kinds.count, self._link.round
+                    ).notes
 
     def unpack(self, messages: list[Message]) -> bool:
         """Returns whether a call has come."""

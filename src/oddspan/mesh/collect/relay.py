@@ -366,7 +366,9 @@ class Relay:
                 yield from self._answer(turn, call, call.question)
                 continue
             if self._standing and not self._asked:  # Until it is asked, the gateway still awaits them.
-                self._cargo.reports = [own for own in self._cargo.reports if _key_of(own) not in self._offered]
+                self._cargo.reports = [
+                    own for own in self._cargo.reports if _key_of(own) not in self._offered
+                ]
                 if self._cargo.reports and link.now < timetable.last_call:
                     yield from self._send_up(self._standing)
                     continue

@@ -52,7 +52,7 @@ _RECEIPT_ROUNDS: Final = 6
 _URGENT_ROUNDS: Final = 2
 """The same for one on which a part of the trunk depends."""
 _FEW_ORPHANS: Final = 6
-"""Where more lose their parents in a round, the parcels that would stop those parents' invites get lost too."""
+"""Where more lose their parents in a round, parcels to stop those parents' invites would get lost too."""
 
 
 def _has_turn(since: int, number: int) -> bool:
@@ -169,12 +169,14 @@ class Upkeep:
         self._shifts.penalties.age()
 
     def _needless_inviters(self) -> set[int]:
-        """The parents of the latest orphans, unless they or any of their children have lately gone missing."""
+        """The parents of the latest orphans, unless they or one of their children have gone missing."""
         routes, since, orphans = self._shifts.ledger.current.routes, self._absences.since, self._orphans
         self._orphans = set()
         lately = (node for node, first in since.items() if self._link.round - first < AWAY_ROUNDS)
         parents, needed = ({routes[n].parent for n in each if n in routes} for each in (orphans, lately))
-        return (self._absences.own & parents) - needed - since.keys() if len(orphans) <= _FEW_ORPHANS else set()
+        return (
+            (self._absences.own & parents) - needed - since.keys() if len(orphans) <= _FEW_ORPHANS else set()
+        )
 
     def _urgent(self) -> set[int]:
         """The sensors that are owed something on which others depend, now or within a few rounds."""
