@@ -269,7 +269,9 @@ class Sensor:
                     yield from self._send_beacons()
             else:
                 standing.note(outcome := (yield from self._collect(cargo, receipt)))
-                is_trying = outcome is Outcome.MISSED and standing.state not in PARENT_ONLY
+                # An aggregator that nobody hears may well go on hearing calls.
+                is_unheard = held.route.role and self._carrier.relay.detoured and not self._carrier.takers
+                is_trying = (outcome is Outcome.MISSED or is_unheard) and standing.state not in PARENT_ONLY
                 self._missed = self._missed + 1 if is_trying else 0
                 is_sure = outcome is Outcome.REACHED and (
                     receipt is CellReceipt.CONFIRMED or not held.route.seat
