@@ -123,10 +123,13 @@ class Estimates:
     def loss(self) -> Floats:
         graph, (probes, lost, tries, failures, _) = self._graph, self.counts
         expected, weight = self._priors()
-        tried = weight + probes + _REVERSE_WEIGHT * probes[graph.reverse] + tries
-        lost = weight * expected + lost + _REVERSE_WEIGHT * lost[graph.reverse] + failures
+        probed, lost = (each + _REVERSE_WEIGHT * each[graph.reverse] for each in (probes, lost))
+        measured = (weight * expected + lost) / (weight + probed)
+        # A trouble tells of a change, of which the survey knows nothing however good it was.
+        before = _SURVEY_PROBES[1] + probed
+        loss = (before * measured + failures) / (before + tries)
         # Probes that nearly all failed overrule the survey and the other direction.
-        loss = np.maximum(lost / tried, self.counts[1] / probes.clip(1) - 0.25)
+        loss = np.maximum(loss, self.counts[1] / probes.clip(1) - 0.2)
         clipped: Floats = (loss + _UNMEASURED_LOSS * (probes == 0) * probes.any()).clip(0, 0.98)
         clipped[self.dead] = 0.98
         return clipped
