@@ -43,7 +43,16 @@ Cells are coverage, share of raw and the 20 worst.
 
 On `traffic` one round lost an arm, and the others were no worse. `steel-fades` was worse from its first measured schedule on, which I did not trace. The forest then still paid any price to spare a sensor.
 
-SCORES
+The next runs have bounded prices in the forest, and all changes of this entry. They also [stop needless beacons](cells-floor.md#beacons-for-children-that-are-not-missing), which is about 0.3 of their points.
+
+| | before | after |
+|---|---|---|
+| `traffic` | 0.99981, 14.3%, 1,157 | 0.99992, 13.5%, 1,088 |
+| `steel-fades` | 0.99942, 19.6%, 2,165 | 0.99994, 17.2%, 2,155 |
+| `rough` | 0.99948, 20.5%, 2,537 | 0.99747, 18.0%, 2,240 |
+
+`rough` had one round without an exact verdict, which alone is 0.0028. Its run before still had side aggregators in the code, as had that of `steel-fades`, but links that fade grew none.
+After these runs a complaint got back its old weight against the survey, and probes that are mostly lost overrule it a little sooner. A test had shown that a dead link of the gateway looked too good.
 
 ## What did not pay
 | tried | outcome |
