@@ -50,9 +50,17 @@ The next runs have bounded prices in the forest, and all changes of this entry. 
 | `traffic` | 0.99981, 14.3%, 1,157 | 0.99992, 13.5%, 1,088 |
 | `steel-fades` | 0.99942, 19.6%, 2,165 | 0.99994, 17.2%, 2,155 |
 | `rough` | 0.99948, 20.5%, 2,537 | 0.99747, 18.0%, 2,240 |
+| `shallow`, against 2c98d2ff | 0.99994, 20.8%, 1,302 | 0.99997, 19.0%, 1,260 |
 
 `rough` had one round without an exact verdict, which alone is 0.0028. Its run before still had side aggregators in the code, as had that of `steel-fades`, but links that fade grew none.
 After these runs a complaint got back its old weight against the survey, and probes that are mostly lost overrule it a little sooner. A test had shown that a dead link of the gateway looked too good.
+
+## What it did to the fault tests
+Every measured schedule was drawn anew, and two tests met old faults.
+
+- After an aggregator's death, the relays above it waited in a second round on one of seven strips, both before and after. The test's own strip is now that one.
+- The sensor that only one neighbour still hears became an aggregator. That heard its calls, and so never searched for a way: it and ten members stayed out. It now searches once nobody has taken its report in two rounds.
+  With two of six neighbours it still loses its own reading in many rounds, as the gateway's mends try its dead links one by one.
 
 ## What did not pay
 | tried | outcome |

@@ -168,7 +168,7 @@ class Upkeep:
         self._senders.appendleft({})
         self._shifts.penalties.age()
 
-    def _needless_inviters(self) -> set[int]:
+    def _needless_inviters(self) -> Set[int]:
         """The parents of the latest orphans, unless they or one of their children have gone missing."""
         routes, since, orphans = self._shifts.ledger.current.routes, self._absences.since, self._orphans
         self._orphans = set()
