@@ -229,6 +229,9 @@ class Driver:
         command = "replace-station", self.processes[station]["name"], *options
         subprocess.run([*ODDSPAN, *command, "--cluster", self.folder / "data/cluster.toml"], check=True)
 
+    def feed_says(self, station, words):
+        return words in (self.get(station, "status")["feed_standstill"] or "")
+
     def accept_loss(self, restored):
         """Goes on from the backup of that station, while the others are empty."""
         for station in sorted(self.stations, key=lambda station: station != restored)[:-1]:
@@ -357,7 +360,7 @@ def restore(d):
     # The hosts install their nodes afresh, so this costs what their loss does.
     with d.fault(
         "lose every disk; restore a backup",
-        d.stations + d.hosts,
+        d.stations + d.hosts + d.feeds,
         free=True,
         backup=backup_s,
         damaged=d.stations,
@@ -369,6 +372,10 @@ def restore(d):
         d.reviser.go_back(kept, d.folder / "restored/drafts")
         d.start(*d.stations)
         d.accept_loss(leader)
+        for feed in d.feeds:
+            wait("the feed did not miss the lost revision", partial(d.feed_says, leader, "recover-revisions"))
+            argv = [*ODDSPAN, "recover-revisions", d.disk(feed), "--to", d.urls[leader], "--discard", "--yes"]
+            subprocess.run(argv, check=True)
         # The checker counts rounds from the last that was served, and the new clients start at round 0.
         time.sleep(CALM_S)
     d.settle(5)

@@ -58,6 +58,7 @@ def test_either_side_alarms_while_the_other_is_down_and_a_new_feed_judges_nothin
 
     append(logger.path, f"time,S1\n{logger.stamp(40)},5\n")
     until(lambda: "whose channel strain is on the mesh" in (status()["warning"] or ""))
+    assert "whose channel strain is on the mesh" in oddspan("held", tmp_path / "data").stdout
 
 
 def test_a_running_mesh_gains_a_feed_whose_rounds_outlast_the_site_and_then_takes_its_channel(
@@ -151,3 +152,5 @@ def test_a_backtest_judges_both_sides_and_keeps_the_medians_of_both(tmp_path):
     assert results.archive(["S0", "S1"])["value"].to_list() == [900] * 4
     assert oddspan("report", tmp_path / "out", "--out", tmp_path / "report.html").returncode == 0
     assert "Coverage of the fed channels<b>100%" in (tmp_path / "report.html").read_text()
+    done = oddspan("tune", folder, "--from", tmp_path / "out")
+    assert done.stdout.count("taken for damaged") == 2, done.stderr

@@ -1,8 +1,9 @@
 """What `calibrate --from` and `tune --from` take from a cluster's archive and rounds."""
 
+from collections import deque
 from collections.abc import Iterator
 from datetime import UTC, datetime, time, timedelta
-from itertools import pairwise
+from itertools import chain, pairwise
 from typing import Final
 
 import numpy as np
@@ -34,7 +35,8 @@ class SavedPeriod:
     def __init__(self, results: Results, site: Site, start: str | None, end: str | None) -> None:
         if any(each and each.isdecimal() for each in (start, end)):
             raise UserError("the archive has no rounds: name the sound period by dates, such as 2027-03-02")
-        if not (newest := next(results.rounds(results.select()[-1:]), None)):
+        newest = next(results.rounds(results.select()[-1:]), None)
+        if not (newest := next(iter(deque(results.fed(newest.time if newest else None), 1)), newest)):
             raise UserError("no round has been saved")
         last = moment(end or newest.time, time.max)
         first = moment(start, time.min) if start else last - USUAL_PERIOD
@@ -76,13 +78,14 @@ class SavedPeriod:
     def advice(self) -> list[SavedAdvice | None]:
         """By channel."""
         site, found = self._site, list[SavedAdvice | None]()
-        rounds = self._results.select(start=self._ends[0], end=self._ends[1] + _INTERVALS["4h"])[
-            -MOST_ROUNDS:
-        ]
-        exact = [each for each in self._results.rounds(rounds) if each.status in ("complete", "partial")]
+        start, end = self._ends[0], self._ends[1] + _INTERVALS["4h"]
+        numbered = self._results.rounds(self._results.select(start=start, end=end)[-MOST_ROUNDS:])
+        rounds = chain(numbered, deque(self._results.fed(start, end), MOST_ROUNDS))
+        exact = [each for each in rounds if each.status in ("complete", "partial")]
         for index, channel in enumerate(site.channels):
             alike = self._alike(index)
-            verdicts = (each.channels[channel.name] for each in exact if each.revision in alike)
+            judged = (each for each in exact if each.revision in alike and channel.name in each.channels)
+            verdicts = (each.channels[channel.name] for each in judged)
             lists = ({e.sensor: e.distance for e in (*own.threshold, *own.top)} for own in verdicts)
             distances = [dict(zip(site.named([*own]).tolist(), own.values(), strict=True)) for own in lists]
             top = min(alike.values(), default=0)

@@ -20,6 +20,7 @@ from msgspec import Struct, field, msgpack
 
 from oddspan.errors import UserError
 from oddspan.medians.book import MedianBook
+from oddspan.net.config import FEED
 from oddspan.protocol.names import CLOCK_BITS, Names, RoundName
 
 FILE: Final = "feed.sqlite"
@@ -344,7 +345,7 @@ class FeedSpool:
 
 def visit(folder: Path) -> FeedSpool:
     """For a command, beside a feed that may be running. It must leave `state` alone."""
-    path = next((each for each in (folder / FILE, folder / "gateway_0" / FILE) if each.is_file()), None)
+    path = next((own for each in ("", "gateway_0", FEED) if (own := folder / each / FILE).is_file()), None)
     if path is None:
         raise UserError(f"{folder} has no {FILE}; name the feed's data folder, on the feed's machine")
     try:
