@@ -70,7 +70,7 @@ def tariff_of(graph: Graph, routes: Mapping[int, Route], radio_uc: Floats) -> Ta
         for each in (trunk.Traffic(0, 0, fading), trunk.Traffic(1, 0), trunk.Traffic(0, 1))
     )
     left_uc = (radio_uc - work @ units_uc)[on_trunk] - fades_uc
-    passes, weight = _fitted(np.column_stack(parts_uc), left_uc, np.ones(2))
+    passes, weight = _fitted(np.column_stack(parts_uc), left_uc, np.ones(2)).clip(_LEAST_SCALE).tolist()
     route_bytes = np.mean([len(Update(route).encode(node)) for node, route in routes.items()])
     return Tariff(units_uc, trunk.Traffic(passes, weight, fading), float(route_bytes))
 

@@ -10,22 +10,26 @@ start as its warm-up. A large one has no time for that, and is installed as if i
 
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, replace
-from typing import Final
+from typing import Final, cast
 
 import numpy as np
 
 from oddspan.advice.lives import Lives, lives_of
 from oddspan.advice.rehearsal import Tariff, graph_of, rehearse, tariff_of
 from oddspan.mesh.boot import read_flash
+from oddspan.mesh.gateway.gateway import Gateway
 from oddspan.mesh.gateway.shifts import UPDATES_A_ROUND, GatewayFlash
+from oddspan.mesh.planner.trunk import Traffic
 from oddspan.mesh.timetable import CENSUS_ROUNDS
 from oddspan.protocol.life import LEAST_YEARS, life_words, years_of
-from oddspan.protocol.radio import GUARD_SLOTS, SLOTS_PER_SECOND
+from oddspan.protocol.radio import GUARD_SLOTS, SLOTS_PER_SECOND, Firmware
 from oddspan.settings.schema import DRIFT_PPM
-from oddspan.sim.local import play
+from oddspan.sim.installer import Installer
+from oddspan.sim.local import Played, play
 from oddspan.site.excerpt import Excerpt
 from oddspan.site.model import Site
 from oddspan.site.reach import most_loaded, wired_gateways
+from oddspan.station.setup import settings_for
 
 MOST_SHARE: Final = 0.2
 LEAST_COVERAGE: Final = 0.99
@@ -37,6 +41,9 @@ _SETTLING_ROUNDS: Final = 8
 """A trial's warm-up. The first plans have wide margins, and can cost the trunk four times as much."""
 _START_ROUNDS: Final = 50
 """The first measured schedule has settled after so many, and those that it takes to send out its routes."""
+_DEAR_BREAKS: Final = 1.5
+"""A long and lossy trunk breaks about as often as a fading one. If so many times its breaks would make the
+gateway guard against fades, it will do that for much of the day, and the trial is played again on guard."""
 _MOST_SENSORS: Final = 60_000
 _MOST_MESHES: Final = 100
 """Of a larger site, only the most loaded meshes are tried."""
@@ -117,16 +124,17 @@ def trials_of(site: Site) -> list[MeshTrial]:
 
 
 def _trial(site: Site, row: int, rounds: int, brief: bool = False, punctual: bool = False) -> MeshTrial:
-    first, warmup = CENSUS_ROUNDS, _SETTLING_ROUNDS
+    first, warmup, settled = CENSUS_ROUNDS, _SETTLING_ROUNDS, Traffic(breaks=bool(site.burst_slots))
     if from_start := bool(site.burst_slots) and rounds >= _START_ROUNDS:
         first, warmup = 0, _START_ROUNDS + len(site.members(row)) // UPDATES_A_ROUND
         rounds += warmup
-    mesh, flash = Excerpt(site, row, first + rounds, brief), dict[int, bytes]()
-    mesh.is_settled = not from_start
+    mesh = Excerpt(site, row, first + rounds, brief)
     if punctual:
         mesh.drift_ppm = DRIFT_PPM
-    result = play(mesh, warmup=warmup, first_round=first, on_end=lambda medium: flash.update(medium.flash()))
-    graph, routes = graph_of(mesh, 0), read_flash(flash[mesh.sensors], GatewayFlash).current.routes
+    result, gateway = _played(mesh, first, warmup, None if from_start else settled)
+    if not site.burst_slots and Traffic(breaks=_DEAR_BREAKS * gateway.collector.traffic.breaks).fading:
+        result, gateway = _played(mesh, first, warmup, Traffic(breaks=1))
+    graph, routes = graph_of(mesh, 0), read_flash(gateway.flash(), GatewayFlash).current.routes
     tariff = tariff_of(graph, routes, result.meters.radio_uc / result.meters.rounds)
     decisions, radio = result.decisions[warmup:], result.radio[warmup:]
     exact = [each for each in decisions if each.status in ("complete", "partial")]
@@ -145,3 +153,15 @@ def _trial(site: Site, row: int, rounds: int, brief: bool = False, punctual: boo
         heard / len(decisions) / mesh.sensors,
         listed / len(decisions),
     )
+
+
+def _played(mesh: Site, first: int, warmup: int, settled: Traffic | None) -> tuple[Played, Gateway]:
+    installer = Installer(mesh, settings_for(mesh, "detector"), np.arange(mesh.sensors + 1), settled=settled)
+    booted = dict[int, Firmware]()
+
+    def boot(node: int, flash: bytes) -> Firmware:
+        booted[node] = installer.boot(node, flash)
+        return booted[node]
+
+    result = play(mesh, warmup=warmup, first_round=first, boot=boot, flash=installer.commission())
+    return result, cast(Gateway, booted[mesh.sensors])

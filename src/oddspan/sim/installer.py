@@ -20,7 +20,6 @@ from oddspan.protocol.health import hops_and_parents
 from oddspan.protocol.life import MOST_HOPS
 from oddspan.protocol.radio import Firmware
 from oddspan.protocol.settings import Settings
-from oddspan.site.excerpt import Excerpt
 from oddspan.site.model import Site
 
 FLASH_VERSION: Final = 5
@@ -33,11 +32,16 @@ LASTING_VERSION: Final = 4
 class Installer:
     """Commissions and boots the real firmware of some of a site's nodes, under one revision.
 
-    `before` is the installer of an earlier revision, whose gateways are still running.
+    `before` is the installer of an earlier revision, whose gateways are still running. `settled` is as in `Kit`.
     """
 
     def __init__(
-        self, site: Site, settings: Settings, nodes: NDArray[np.int64], before: "Installer | None" = None
+        self,
+        site: Site,
+        settings: Settings,
+        nodes: NDArray[np.int64],
+        before: "Installer | None" = None,
+        settled: Traffic | None = None,
     ) -> None:
         self._site, first = site, site.lineage()[0]
         self._settings, self._raw = settings, settings.protocol == "raw"
@@ -46,8 +50,6 @@ class Installer:
             if before
             else Surveys(settings.round_slots, VALUE_BYTES.get(settings.protocol, 0))
         )
-        is_settled = isinstance(site, Excerpt) and site.is_settled
-        settled = Traffic(breaks=bool(site.burst_slots)) if is_settled else None
         kit = Kit(settings, site.timed.extent, self._surveys, settled)
         self._firmware, self.timing = raw.RawKit(settings) if self._raw else kit, kit.timetable
         """All nodes must share the timing. It is in no letter, so under another all are installed afresh."""

@@ -60,7 +60,6 @@ def play(
     flash: Mapping[int, bytes] | None = None,
     purpose: Callable[[bytes], str] | None = None,
     on_decision: Callable[[Decision], None] = lambda decision: None,
-    on_end: Callable[[Medium], None] = lambda medium: None,
 ) -> Played:
     """Play a site and its `revisions/`. The meters leave out the warm-up, if the run is longer than it.
 
@@ -97,8 +96,6 @@ def play(
             if decision.round >= first_round:
                 decisions.append(decision)
                 on_decision(decision)
-    for medium in media:
-        on_end(medium)
     whole = merge(
         [
             MeterTotals.of(

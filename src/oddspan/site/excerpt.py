@@ -31,9 +31,6 @@ class Excerpt(Site):
     Without any, each channel reads a bell curve.
     """
 
-    is_settled = True
-    """Whether it is installed as if it had measured its links."""
-
     def __init__(self, whole: Site, gateway_row: int, rounds: int, brief: bool = False) -> None:
         """If `brief`, each channel lists only its oddest reading."""
         settings = whole.settings
