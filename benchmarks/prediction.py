@@ -27,7 +27,7 @@ def compared(folder, run):
     seconds, predicted = time.process_time() - began, lives.each_years(TROUBLE if site.events else 1)
     meters = pl.read_csv(run / "meters.csv", schema_overrides={"sensor": pl.String})[lives.sensors]
     charges_uc = (meters["total_uc"] / meters["rounds"]).to_numpy() / site.batteries(lives.sensors)
-    metered = years_of(1, site) / charges_uc
+    metered = years_of(1, site) / charges_uc.clip(1e-9)  # One that is off all day spends nothing.
     return {
         "site": folder,
         "events": len(site.events),

@@ -51,6 +51,8 @@ def drawn_site(folder, seed):
         (folder / name).write_text(
             "\n".join([f"{header};remark", *(f"{row};kept, as it was" for row in rows)])
         )
+    if seed == 2:
+        (folder / "sensors.csv").rename(folder / "Sensors.CSV")
     return load_site(folder)
 
 

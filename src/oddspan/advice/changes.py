@@ -71,14 +71,14 @@ def write_changed(site: Site, before: Site, folder: Path) -> list[str]:
     folder.mkdir(parents=True)
     gateways, relays, powered = added(site, before)
     if len(relays) or powered:
-        write_sensors(site, folder / "sensors.csv", {})
+        write_sensors(site, folder / site.paths["sensors.csv"].name, {})
     if len(gateways):
         nodes, table = (
             np.arange(site.sensors, len(site.names)),
             table_of(site, "gateways.csv", "gateway", *"xyz"),
         )
         columns = {"gateway": site.names[site.sensors :], **places_of(site, nodes)}
-        write_over(site, table, columns, folder / "gateways.csv")
+        write_over(site, table, columns, folder / site.paths["gateways.csv"].name)
     if len(new := np.append(gateways, relays)) and "links.csv" in site.paths:
         table, links = table_of(site, "links.csv", "a", "b", "loss"), site.links(new)
         a, b, loss = list[str](), list[str](), list[float]()
@@ -86,5 +86,7 @@ def write_changed(site: Site, before: Site, folder: Path) -> list[str]:
             a, b, loss = a + rows.text("a"), b + rows.text("b"), loss + rows.shares("loss").tolist()
         a, b = (old + [site.names[each] for each in ends] for old, ends in ((a, links.a), (b, links.b)))
         columns = {"a": a, "b": b, "loss": spelt(np.append(loss, links.loss))}
-        write_over(site, table_of(site, "links.csv", *columns), columns, folder / "links.csv")
+        write_over(
+            site, table_of(site, "links.csv", *columns), columns, folder / site.paths["links.csv"].name
+        )
     return sorted(path.name for path in folder.iterdir())

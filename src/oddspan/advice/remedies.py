@@ -66,19 +66,19 @@ class Adviser:
 
     def _gateways(self, now: Remedy) -> Iterator[Remedy]:
         for count in range(1, MOST_GATEWAYS + 1):
-            self._on_step(f"gateways: {count} of at most {MOST_GATEWAYS}")
+            self._on_step(f"Trying gateways: {count} of at most {MOST_GATEWAYS}")
             places = islice(_places(now.site, now.lives.worst()[0]), _TRIED_PLACES)
             tried = (self.judged(with_twin(now.site, sensor, is_gateway=True)) for sensor in places)
             yield (now := min(tried, key=lambda each: np.sort(each.lives.charges_uc())[-_WORST:].mean()))
 
     def _power(self, now: Remedy) -> Iterator[Remedy]:
         for count in range(self._batch, MOST_RADIOS + 1, self._batch):
-            self._on_step(f"mains power: {count} of at most {MOST_RADIOS}")
+            self._on_step(f"Trying mains power: {count} of at most {MOST_RADIOS}")
             yield (now := self.judged(with_power(now.site, [*islice(_unrelated(now), self._batch)])))
 
     def _relays(self, now: Remedy) -> Iterator[Remedy]:
         for count in range(self._batch, MOST_RADIOS + 1, self._batch):
-            self._on_step(f"relays: {count} of at most {MOST_RADIOS}")
+            self._on_step(f"Trying relays: {count} of at most {MOST_RADIOS}")
             site = now.site
             for sensor in now.lives.worst()[: self._batch]:
                 site = with_twin(site, sensor, is_gateway=False)

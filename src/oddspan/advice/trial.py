@@ -10,12 +10,14 @@ start as its warm-up. A large one has no time for that, and is installed as if i
 
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, replace
+from itertools import count
 from typing import Final, cast
 
 import numpy as np
 
 from oddspan.advice.lives import Lives, lives_of
 from oddspan.advice.rehearsal import Tariff, graph_of, rehearse, tariff_of
+from oddspan.log.decision import Decision
 from oddspan.mesh.boot import read_flash
 from oddspan.mesh.gateway.gateway import Gateway
 from oddspan.mesh.gateway.shifts import UPDATES_A_ROUND, GatewayFlash
@@ -25,11 +27,13 @@ from oddspan.protocol.life import LEAST_YEARS, life_words, years_of
 from oddspan.protocol.radio import GUARD_SLOTS, SLOTS_PER_SECOND, Firmware
 from oddspan.settings.schema import DRIFT_PPM
 from oddspan.sim.installer import Installer
-from oddspan.sim.local import Played, play
+from oddspan.sim.local import Played, play, rare_collections
 from oddspan.site.excerpt import Excerpt
 from oddspan.site.model import Site
 from oddspan.site.reach import most_loaded, wired_gateways
 from oddspan.station.setup import settings_for
+
+OnRound = Callable[[Decision], None]
 
 MOST_SHARE: Final = 0.2
 LEAST_COVERAGE: Final = 0.99
@@ -104,26 +108,36 @@ def _clock_advice(drift_ppm: float) -> str:
     return f"clocks that drift by {drift_ppm:g} ppm lose step: use clocks within {DRIFT_PPM:g} ppm{rounds}"
 
 
-def trials_of(site: Site) -> list[MeshTrial]:
+def trials_of(site: Site, on_step: Callable[[str], None] = lambda step: None) -> list[MeshTrial]:
     """The worst battery first. There is none for a gateway whose sensors are wired, or that has none."""
     wired, rows, sensors = wired_gateways(site), list[int](), 0
     for row in most_loaded(site):
         if row not in wired and sensors < _MOST_SENSORS and len(rows) < _MOST_MESHES:
             rows.append(row)
             sensors += len(site.members(row))
-    trials, rounds = [], int(np.clip(_READINGS / max(1, sensors), _FEWEST_ROUNDS, _MOST_ROUNDS))
+    trials, rounds = (
+        list[MeshTrial](),
+        int(np.clip(_READINGS / max(1, sensors), _FEWEST_ROUNDS, _MOST_ROUNDS)),
+    )
+    played = count(1)
+
+    def on_round(_: Decision) -> None:
+        on_step(f"Playing a trial of mesh {len(trials) + 1} of {len(rows)}: round {next(played)}")
+
     for row in rows:
-        trial = _trial(site, row, rounds)
+        trial = _trial(site, row, rounds, on_round)
         is_dear = trial.share > MOST_SHARE or any(trial.warnings())
         if is_dear and trial.listed >= _LONG_LIST:
-            trial = replace(trial, brief=_trial(site, row, rounds, brief=True))
+            trial = replace(trial, brief=_trial(site, row, rounds, on_round, brief=True))
         if is_dear and site.drift_ppm > DRIFT_PPM:
-            trial = replace(trial, punctual=_trial(site, row, rounds, punctual=True))
+            trial = replace(trial, punctual=_trial(site, row, rounds, on_round, punctual=True))
         trials.append(trial)
     return sorted(trials, key=lambda trial: trial.lives.years)
 
 
-def _trial(site: Site, row: int, rounds: int, brief: bool = False, punctual: bool = False) -> MeshTrial:
+def _trial(
+    site: Site, row: int, rounds: int, on_round: OnRound, brief: bool = False, punctual: bool = False
+) -> MeshTrial:
     first, warmup, settled = CENSUS_ROUNDS, _SETTLING_ROUNDS, Traffic(breaks=bool(site.burst_slots))
     if from_start := bool(site.burst_slots) and rounds >= _START_ROUNDS:
         first, warmup = 0, _START_ROUNDS + len(site.members(row)) // UPDATES_A_ROUND
@@ -131,9 +145,9 @@ def _trial(site: Site, row: int, rounds: int, brief: bool = False, punctual: boo
     mesh = Excerpt(site, row, first + rounds, brief)
     if punctual:
         mesh.drift_ppm = DRIFT_PPM
-    result, gateway = _played(mesh, first, warmup, None if from_start else settled)
+    result, gateway = _played(mesh, first, warmup, on_round, None if from_start else settled)
     if not site.burst_slots and Traffic(breaks=_DEAR_BREAKS * gateway.collector.traffic.breaks).fading:
-        result, gateway = _played(mesh, first, warmup, Traffic(breaks=1))
+        result, gateway = _played(mesh, first, warmup, on_round, Traffic(breaks=1))
     graph, routes = graph_of(mesh, 0), read_flash(gateway.flash(), GatewayFlash).current.routes
     tariff = tariff_of(graph, routes, result.meters.radio_uc / result.meters.rounds)
     decisions, radio = result.decisions[warmup:], result.radio[warmup:]
@@ -155,7 +169,9 @@ def _trial(site: Site, row: int, rounds: int, brief: bool = False, punctual: boo
     )
 
 
-def _played(mesh: Site, first: int, warmup: int, settled: Traffic | None) -> tuple[Played, Gateway]:
+def _played(
+    mesh: Site, first: int, warmup: int, on_round: OnRound, settled: Traffic | None
+) -> tuple[Played, Gateway]:
     installer = Installer(mesh, settings_for(mesh, "detector"), np.arange(mesh.sensors + 1), settled=settled)
     booted = dict[int, Firmware]()
 
@@ -163,5 +179,7 @@ def _played(mesh: Site, first: int, warmup: int, settled: Traffic | None) -> tup
         booted[node] = installer.boot(node, flash)
         return booted[node]
 
-    result = play(mesh, warmup=warmup, first_round=first, boot=boot, flash=installer.commission())
+    with rare_collections(mesh.sensors):
+        flash = installer.commission()
+        result = play(mesh, warmup=warmup, first_round=first, boot=boot, flash=flash, on_decision=on_round)
     return result, cast(Gateway, booted[mesh.sensors])

@@ -1,8 +1,12 @@
 """What `check` predicts of a layout, and the command that says how to mend one."""
 
 import csv
+import math
 import shlex
 import sys
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from itertools import count
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Final
@@ -19,6 +23,7 @@ if TYPE_CHECKING:
     from oddspan.site.model import Site
 
 _NAMED: Final = 5
+_QUIET_S: Final = 10
 _KINDS: Final = {"gateways": "More gateways", "power": "Mains power", "relays": "More relays"}
 
 
@@ -54,16 +59,14 @@ def predict(site: "Site", lives_file: Path | None) -> None:
 
 
 def _tried(site: "Site") -> list["MeshTrial"]:
-    from rich.console import Console
-
     from oddspan.advice.trial import trials_of
     from oddspan.site.reach import wired_gateways
 
     if wired := wired_gateways(site):
         named = listed([site.sensors + row for row in wired], site.names)
         print(f"No trial is played for {named}: direct links that lose nothing are wires.")
-    with Console(stderr=True).status("Playing a trial"):
-        return trials_of(site)
+    with _progress("Planning a trial") as show:
+        return trials_of(site, show)
 
 
 def _describe(site: "Site", trials: list["MeshTrial"], lives: "Lives") -> None:
@@ -87,6 +90,28 @@ def _life(lives: "Lives", *trouble: float) -> str:
     return life_words(float(lives.charges_uc(*trouble).max()), lives.site)
 
 
+def _rounded_up(mah: float) -> int:
+    return math.ceil(mah / 100) * 100
+
+
+@contextmanager
+def _progress(first: str) -> Iterator[Callable[[str], None]]:
+    """Shows each step. Without a terminal it prints one now and then."""
+    from rich.console import Console
+
+    console, shown = Console(stderr=True), time.monotonic()
+
+    def show(step: str) -> None:
+        nonlocal shown
+        status.update(step)
+        if not console.is_terminal and time.monotonic() > shown + _QUIET_S:
+            shown = time.monotonic()
+            console.print(step, markup=False)
+
+    with console.status(first) as status:
+        yield show
+
+
 def advise(
     folder: Annotated[Path, typer.Argument(metavar="SITE", help="The site's folder.", show_default=False)],
     years: Annotated[float, typer.Option(min=0.01, max=100, help="How long every battery should last.")] = 3,
@@ -96,8 +121,6 @@ def advise(
     ] = None,
 ) -> None:
     """Say where a gateway, a relay or mains power would lengthen the batteries' life most."""
-    from rich.console import Console
-
     from oddspan.advice.gaps import bridge
     from oddspan.advice.lives import ERROR
     from oddspan.advice.picture import picture
@@ -108,12 +131,12 @@ def advise(
     from oddspan.site.tables import TableSite
 
     free = (Path("advice" + f"-{number}" * (number > 1)) for number in count(1))
-    out, console = out or next(each for each in free if not each.exists()), Console(stderr=True)
+    out = out or next(each for each in free if not each.exists())
     if out.exists() and (not out.is_dir() or any(out.iterdir())):
         raise UserError(f"{out} exists already; name a new or empty folder")
-    if years != years:
+    if math.isnan(years):
         raise UserError("--years must be a number")
-    with console.status("Reading the site"):
+    with _progress("Reading the site"):
         site = load_site(folder, need_readings=False)
         if not isinstance(site, TableSite):
             raise UserError(
@@ -130,8 +153,8 @@ def advise(
     if not (trials := _tried(joined)):
         raise UserError(f"{folder} has no mesh to advise on")
     out.mkdir(parents=True, exist_ok=True)
-    with console.status("Trying remedies") as status:
-        adviser = Adviser(joined, trials, lambda step: status.update(f"Trying {step}"))
+    with _progress("Trying remedies") as show:
+        adviser = Adviser(joined, trials, show)
         start, now = adviser.judged(joined), adviser.judged(site)
         _describe(joined, trials, start.lives)
         cut_off = f"{site.stranded.sum():,} without a path"
@@ -152,7 +175,7 @@ def advise(
     else:
         print("Take one of these, not several." if best >= aim else "None of these is.")
         mah = site.battery.capacity_mah * aim / start.lives.years
-        print(f"Larger batteries throughout would also do: capacity_mah = {-(-mah // 100) * 100:.0f}.")
+        print(f"Larger batteries throughout would also do: capacity_mah = {_rounded_up(mah)}.")
     (out / "layout.svg").write_text(picture(site, layouts), encoding="utf-8")
     print(f"Picture: {out / 'layout.svg'}")
 
@@ -175,7 +198,12 @@ def _propose(site: "Site", proposal: "Remedy", title: str, folder: Path, before:
             rows.writerow([new.names[node], *channel, *spelt(new.positions([node])[0])])
     if powered:
         print(f"  In sensors.csv, set battery_mah to mains for {listed(powered, new.names, len(powered))}.")
-    if "links.csv" in (names := write_changed(new, site, folder)):
+        charges_uc = lives.charges_uc()
+        needs_mah = charges_uc * new.capacities_mah(lives.sensors) / charges_uc.max()
+        mah = _rounded_up(needs_mah[np.isin(lives.sensors, powered)].max())
+        print(f"  Where no cable reaches, a battery_mah of {mah} lasts as long as the other batteries.")
+    names = write_changed(new, site, folder)
+    if "links.csv" in site.paths and len(gateways) + len(relays):
         links = len(new.links(np.append(gateways, relays)).a)
         print(f"  Add {links:,} rows to links.csv. They are assumed, so survey them before you rely on them.")
     paths = (*(folder / name for name in names), site.folder)

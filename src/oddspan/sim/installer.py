@@ -32,7 +32,8 @@ LASTING_VERSION: Final = 4
 class Installer:
     """Commissions and boots the real firmware of some of a site's nodes, under one revision.
 
-    `before` is the installer of an earlier revision, whose gateways are still running. `settled` is as in `Kit`.
+    `before` is the installer of an earlier revision, whose gateways are still running.
+    `settled` is as in `Kit`.
     """
 
     def __init__(
