@@ -382,6 +382,7 @@ def test_growth_after_a_page_that_showed_a_small_distance_rises(tmp_path, seed):
         9500116,
         9500182,
         9520019,
+        32002016,
     ],
 )
 def test_members_that_fail_alike_hide_no_other_in_whatever_order_their_records_come(tmp_path, seed):

@@ -90,6 +90,18 @@ def test_a_member_that_joined_a_crowd_before_its_failure_was_known_alarms(tmp_pa
     assert {sensor for _, sensor in feed.rises} == {*FIVE, SLACK}
 
 
+def test_failures_that_a_backlog_shows_to_be_over_take_no_peers_from_the_rounds_after_them(tmp_path):
+    """The deck has only k + 2 gauges that read, so the others could not spare both at once."""
+    feed, rows, deck = Feed(tmp_path), bridge(80), range(HANGERS, HANGERS + K + 2)
+    rows[:, deck.stop :], rows[5:10, deck[0]], rows[35:40, deck[1]] = np.nan, 3000, 3000
+    feed.play(rows[:1])
+    feed.play(rows[1:60], deck)
+    feed.play(rows[60:])
+    for tick in range(1, 60):
+        feed.late(tick, rows[tick])
+    assert {sensor for _, sensor in feed.rises} == {deck[0], deck[1]}
+
+
 def test_failures_that_paged_during_a_loggers_outage_hide_no_other_once_it_is_back(tmp_path):
     feed, rows = Feed(tmp_path), bridge(50)
     rows[5:, FIVE], rows[30:, SLACK] = 4000, 4000

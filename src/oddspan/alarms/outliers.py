@@ -156,8 +156,8 @@ class OutlierAlarms(Struct, omit_defaults=True):
                 news.confirmed.append(case.alarm)
         if at.is_fuller:
             self.hindsight.keep(JudgedCrowds(at.instant, site.revision, time_ms, verdict.crowds), rule.off)
-        changed = self._page_news(rule, at, round, heed, news) | taken.listed
-        if at.late and self.hindsight.judged:
+        changed = self._page_news(rule, at, round, heed, news) | listed.keys()
+        if at.late and self.hindsight.off:
             self.hindsight.prove(listed, site)
             while found := self._judge_again(verdict.failed, changed, verdict.latest, at):
                 changed = self._page_news(rule, at, round, heed, news) | found
@@ -318,8 +318,10 @@ class OutlierAlarms(Struct, omit_defaults=True):
         """
         found: dict[int, Ranges] = {sensor: [] for sensor in sensors}
         failures = [each for each in self.hindsight.reset if each.sensor in found]
-        for sensor in found.keys() & self.cases.keys():
-            course, latest = self.courses.of[sensor], self.cases[sensor].latest
+        for sensor, (_, latest) in samples_in(
+            self.last.table, sorted(found.keys() & self.cases.keys())
+        ).items():
+            course = self.courses.of[sensor]
             own = [*failures_of(sensor, course, site.alarms.off_rounds, _channel(sensor, site), chronology)]
             failures += own
             if own and own[-1].first == course.began and course.stands_at(latest.value, latest.revision):
