@@ -41,10 +41,27 @@ Smaller tiles gain 0.08 s on one sensor, and cost space and a slower rebuild. Th
 ## What is left
 
 - Making the file again takes 16 to 19 s for each year, as each tile is rewritten about six times while its 64 days fill. A backup therefore copies the file.
-- A station had 191 MB after its start with one year, and 262 MB with twenty. The store holds at most 400,000 rows and one batch of notes. The cause of the difference was not traced;
-  the alarms' index reads 2,048 notes at a time, and one year had only 731.
-- On a machine with a load of 50 on 32 cores, `oddspan export` took 4 to 6 s for one sensor and 8 to 10 s for a month of all. With one year and a load of 36 it took 1.2 to 1.4 s and 2 to 3.3 s.
-  About a second of each is the command's start.
+- `oddspan export` has not been timed on an idle machine with 20 years. At a load of 70 on 32 cores, where a process got about half a core, one sensor took 2.0 to 3.3 s, and a month of all 3.9 to 5.0 s from a folder
+  and 6.3 to 7.0 s by URL. The command's own CPU time was 1.2 to 1.9 s and 2.4 to 3.0 s, of which its imports took 0.5 to 1.0 s, by how busy the machine was.
+  A month by URL had taken 7.3 to 7.8 s while each part's 6,000 names were checked for formulas anew.
+
+## Memory
+
+A station had 191 MB after its start with one year, and 262 MB with twenty. That had two causes.
+
+| | 1 year | 20 years, before | 20 years |
+|---|---|---|---|
+| When it serves, at a start that reads the whole log | 135 MB | 362 MB | 199 MB |
+| When it serves, at a further start | 138 and 168 MB | 200 MB | 129 to 171 MB |
+| After its first query | 219 MB | 273 MB | 243 to 247 MB |
+
+Batches of notes were bounded by their number, and 2,048 notes of medians are 150 MB. They are now bounded by bytes too.
+The last 25 MB are rows that wait to be filed. One log happened to end with none and the other with 23 notes, which took just that much in a process of their own. They do not grow with the years.
+
+## From pandas
+
+`read_csv`, `read_json` and `read_parquet` gave the same 43,830 medians, and pandas' own monthly medians equalled those of `interval=1mo`. Two natural URLs were refused, and pandas shows no answer's body:
+a `Timestamp`'s `+00:00`, whose plus arrives as a space, and the interval `1D`. Both are now taken.
 
 ## Wrong guesses
 

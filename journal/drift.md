@@ -60,4 +60,7 @@ A run of days is sought over `drift_days` and a week. Only a sensor whose run re
 
 Use on a real cluster found two faults. A report now counts the drift alarms that are dated in its period and were raised after it,
 and a drift alarm is `not back`, so that it must be named to be reset. I was wrong above to think `unknown` enough.
-`calibrate --from` should also name the sensors that have an active drift alarm. After a restore, a lost alarm had not risen again when its medians were back. It probably waits for the next day's check, which was not traced.
+`calibrate --from` now leaves out the sensors that have an active drift alarm, unless it is given a sound period.
+
+After a restore, a lost alarm had not risen again when its medians were back. A check was due only once a further day was complete, so if the newest medians came first, the lost ones waited for the next day.
+That order reproduces it in a test of the rule, but the real restore was not repeated. Medians that are over two days old now make a check due at once. A mesh's usual ones are younger, and would otherwise cause one every 20 minutes.

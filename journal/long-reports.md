@@ -21,8 +21,8 @@ They are the same text, but for the bars of coverage, in which a stretch's few l
 | From its URL | 2.2 to 2.5 s | not measured |
 | From its URL, while it makes `values.sqlite` again | 72 s | 104 to 114 s |
 
-The last row is probably slow because each request for a trend's values waits its turn behind a block of that filing, which follows a restore. That was not traced, but the 30 days became quick once the filing
-was over. The year's station was given only six minutes. The benchmark now waits for the filing, and that version has not been run to its end.
+The last row was slow because each of a trend's 150 requests waited its turn behind a block of that filing, which follows a restore. Filing that nobody has asked for now waits until clients have rested for 0.1 s, and for 3 s at most.
+In one run each, that took the 30 days from 42 s to 3.8 s. The year has not been measured again.
 
 ## Wrong guesses
 

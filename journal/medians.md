@@ -37,6 +37,9 @@ A file of hourly records plays a day in 24 rounds. For 6,000 sensors that is 1,5
 the run's projected life would have been that of no real mesh. The first plan was to carry them anyway, and this arithmetic ended it. The host now reads such a run's medians out of flash, while the radios
 still send at the real pace. The trials of the radio's part therefore use files whose records are as far apart as the rounds, and count only what came by radio.
 
+A host's orderly restart cost each sensor its open block, though no sensor had lost power. The last checkpoint now holds those blocks, at about 1 KB a sensor. Every checkpoint would have needed 7 MB more, and a crash loses
+the rounds since the last one anyway. A sensor goes on only in the next round, or in the same one with the same reading, so a next download cannot mix two files in one median.
+
 ## Getting them there
 
 | design | why not |
@@ -97,6 +100,9 @@ A feed of 6,000 sensors took a backlog of 1,500 rounds in 37.3, 38.7 and 42.4 s 
 `benchmarks.median_faults` plays four to seven days of 8 to 20 sensors, with reboots, dead links, storms, revisions, and gateways that are off for up to three days.
 On seeds 0 to 7 and 100 to 115, all 10,142 medians were right. Every one that had two days came by radio in that time, and none took over 24 hours from its block or from the last fault.
 Those runs came before the last change to revisions. They are too few to show 99.99% by themselves, and bound the share of late ones at about 3 in 10,000. Seed 5 found that a sensor which died in its very first block had no gap for that time.
+
+Seeds 3000 to 3019 added 8,583 medians on a later mesh, none wrong and none late. With the 11,950 that had been checked before, that bounds the late ones at 1.5 in 10,000, with 95% confidence. The promise needs 30,000.
+In seed 3002 a sensor that was off through a change of resolution had its letter only over 144 rounds after its return, and so one more `revised` gap than the trial expects.
 
 Two faults came from elsewhere. A host in lockstep names no revision, so the station refused the medians of any run with one. And the simulation of real gateways wrote real files into the working directory.
 
