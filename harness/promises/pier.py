@@ -4,7 +4,10 @@ import csv
 import random
 import threading
 import time
+from contextlib import contextmanager
 from datetime import UTC, datetime
+
+import polars as pl
 
 HANGERS = [f"H{n}" for n in range(1, 25)]
 STEP_S, LATE_S, BLOCK_S = 2, 1, 4 * 3600
@@ -41,6 +44,18 @@ def add_to(site):
         rows.insert(3 * at, [cells.get(heading, "") for heading in header])
     with (site / "sensors.csv").open("w", encoding="utf-8", newline="") as file:
         csv.writer(file).writerows([header, *rows])
+
+
+@contextmanager
+def set_aside(site):
+    """For edits that are meant for the mesh. The rules of fed.py know of no change to the hangers."""
+    if is_there := SETTINGS in (text := (site / "site.toml").read_text(encoding="utf-8")):
+        (site / "site.toml").write_text(text.replace(SETTINGS, ""), encoding="utf-8")
+        roster = pl.read_csv(site / "sensors.csv", infer_schema=False)
+        roster.filter(pl.col("channel") != "pier").write_csv(site / "sensors.csv")
+    yield
+    if is_there:
+        add_to(site)
 
 
 def records(site):

@@ -16,6 +16,7 @@ from itertools import count
 import httpx
 import polars as pl
 
+from harness.promises import pier
 from harness.promises.truth import FILES, has_temperatures, readings
 
 PATIENCE_S = 120.0
@@ -170,8 +171,9 @@ class Reviser:
         draft.mkdir(parents=True)
         for name in FILES:
             shutil.copy(self.saved[base] / name, draft)
-        for edit in edits:
-            edit(draft, self.dice)
+        with pier.set_aside(draft):
+            for edit in edits:
+                edit(draft, self.dice)
         return base, draft
 
     def add_sensors(self, folder, dice):
