@@ -145,6 +145,10 @@ class Driver:
         """Waits until all stations save, and some more, so that faults fall anywhere in a round."""
         wait("the stations did not all save again", self.all_save)
         time.sleep(CALM_S + rounds * self.pace_s + self.dice.uniform(0, min(self.pace_s, 10)))
+        if crashed := [
+            self.processes[at]["name"] for at, child in self.restarted.items() if child.poll() == 1
+        ]:
+            raise RuntimeError(f"{', '.join(crashed)} crashed after a restart; see driver.log")
 
     def all_save(self):
         return all(status["saving"] and status["serving"] for status in self.statuses())
