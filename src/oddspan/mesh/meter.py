@@ -13,9 +13,9 @@ HORIZON_ROUNDS: Final = 2400
 """A round's charge counts for e times less after so many."""
 METER_ROUNDS: Final = 40
 """From one reading of the meter to the next."""
-_HARD_UC: Final = 1400
-_RARITY_POWER: Final = 4
-"""A sensor that spends so much in a round tells every reading, and one that spends half of it one in 16."""
+_HARD_UC: Final = 950
+_RARITY_POWER: Final = 6
+"""A sensor that spends so much in a round tells every reading, and one that spends half of it one in 64."""
 _STEP_UC: Final = 4
 
 

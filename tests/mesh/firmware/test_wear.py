@@ -1,20 +1,24 @@
 """What sensors spend, as they tell it and as the planner prices it."""
 
+from collections import Counter
 from math import exp
 
 import numpy as np
 import pytest
 
 from harness.sites import random_site
+from oddspan.mesh.gateway.mends import Mends
 from oddspan.mesh.gateway.shifts import GatewayFlash, Schedule, Shifts
+from oddspan.mesh.gateway.trees import Aggregators
 from oddspan.mesh.meter import HORIZON_ROUNDS, METER_ROUNDS, Meter, decode_mean_uc
-from oddspan.mesh.planner import trunk
+from oddspan.mesh.planner import fallback, repairs, trunk
 from oddspan.mesh.planner.clusters import Forest
 from oddspan.mesh.planner.estimates import Estimates
 from oddspan.mesh.planner.foresight import rehearse
 from oddspan.mesh.planner.graph import Graph
-from oddspan.mesh.planner.schedule import finish
+from oddspan.mesh.planner.schedule import PlannerInputs, draft, finish
 from oddspan.mesh.planner.wear import IDLE_UC, PRICE_UC, SHIFT_ROUNDS, Wear
+from oddspan.mesh.routes import TrunkRole
 from oddspan.mesh.timetable import Timetable
 
 
@@ -31,7 +35,7 @@ def readings(rate_uc, count, spent_uc=0):
     return meters[2:]
 
 
-@pytest.mark.parametrize(("rate_uc", "told"), [(2000, 32), (1400, 32), (700, 2), (450, 0)])
+@pytest.mark.parametrize(("rate_uc", "told"), [(2000, 32), (950, 32), (700, 4), (450, 0)])
 def test_only_hard_workers_often_tell_their_meters(rate_uc, told):
     assert sum(each.news >= 1 for each in readings(rate_uc, 32)) == told
 
@@ -129,3 +133,64 @@ def test_where_links_fade_a_sensor_goes_further_for_a_clean_link(graph):
     tries = np.where((graph.tails + graph.heads) % 2, 1.02, 1.15)
     calm, fading = (seats_tries(graph, tries, np.full(graph.size, -6.0), each) for each in (False, True))
     assert np.mean(fading > 1.1) < 0.7 * np.mean(calm > 1.1)
+
+
+def test_a_mend_spares_a_sensor_that_a_relay_s_work_would_make_one_of_the_worst_off(graph):
+    ring, tries = graph.neighbours(graph.root), Estimates(graph).tries()
+    node = max(set(range(graph.root)) - set(ring), key=lambda each: len({*graph.neighbours(each)} & {*ring}))
+    top, fresh, *others = sorted({*graph.neighbours(node)} & {*ring})
+    roles = {graph.root: TrunkRole(graph.root, 0, 0, 30, ()), node: TrunkRole(top, 30, 15, 30, ())}
+    excess = np.full(graph.size, -1.0)
+    excess[fresh], tries[graph.edge(node, fresh)] = -14, 1.25
+    assert others
+    assert repairs.reattach(graph, tries, excess, roles, node, [graph.root], [top])[node].parent == fresh
+
+
+def test_watches_for_fades_that_end_before_their_schedule_starts_are_taken_back(graph):
+    alive = np.ones(graph.size, bool)
+    givens = PlannerInputs(Estimates(graph).tries(), alive, ~alive, trunk.Traffic(), {}, 0)
+    routes = finish(draft(graph, Wear(graph), givens)).routes
+    coming = Schedule((0, 20), 40, routes, {}, graph.fingerprint())
+    shifts = Shifts(graph, GatewayFlash(Schedule.none(graph.addresses[-1]), {}, coming, measured=True))
+
+    def watches():
+        return sum(len(each.watches) for each in routes.values())
+
+    planned = watches()
+    Mends(shifts, Aggregators())._guard({}, trunk.Traffic(breaks=1))
+    guarded = watches()
+    shifts.turn(40)
+    Mends(shifts, Aggregators())._guard({}, trunk.Traffic())
+    assert planned <= watches() < (planned + guarded) / 2
+
+
+def led_by_fallback(graph, fallbacks):
+    """By address: how many sensors' best ways lead through it. All of them must reach the gateway."""
+    led = Counter()
+    for node in fallbacks:
+        passed = []
+        while (node := fallbacks[node].ways[0].node) != graph.addresses[-1]:
+            assert node not in passed
+            passed.append(node)
+        led.update(passed)
+    return led
+
+
+def test_a_worn_hub_of_the_fallback_is_relieved_by_new_ways_for_a_few_sensors(graph):
+    tries, excess = Estimates(graph).tries(), np.full(graph.size, -3.0)
+    held = fallback.choose(graph, tries, excess, {})
+    [(hub, before)] = led_by_fallback(graph, held).most_common(1)
+    assert fallback.choose(graph, tries, excess, held) == held
+    excess[hub] = 2
+    new = fallback.choose(graph, tries, excess, held)
+    assert led_by_fallback(graph, new)[hub] < before / 2
+    assert sum(new[node].ways != held[node].ways for node in held) < graph.size / 10
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_ways_of_the_fallback_that_are_of_different_ages_form_no_circle(graph, seed):
+    rng, held = np.random.default_rng(seed), {}
+    tries = 1 + rng.exponential(0.2, len(graph.heads))
+    for _ in range(8):
+        held = fallback.choose(graph, tries + tries[graph.reverse] - 1, rng.normal(-1, 2, graph.size), held)
+        assert led_by_fallback(graph, held)

@@ -10,7 +10,6 @@ from scipy.sparse.csgraph import depth_first_order
 
 from oddspan.mesh.downlink import LONG_BYTES, PARCEL_SLOTS, Parcel, cell_of, is_cramped
 from oddspan.mesh.gateway.inward import stages
-from oddspan.mesh.mac.link import FRAGMENT_BYTES
 from oddspan.mesh.planner.graph import Floats, Graph, Ints
 from oddspan.mesh.planner.trunk import roots
 from oddspan.mesh.planner.wear import GENTLE, Wear
@@ -45,8 +44,9 @@ _STEADY_ROUNDS: Final = 6
 """The length of a spell."""
 _DETOUR_HOPS: Final = 8
 """A further parcel in a round may go so much further than the first would."""
-_BYTE_UC: Final = 0.66 + 47 / FRAGMENT_BYTES
-_EXCHANGE_UC: Final = 90
+_BYTE_UC: Final = 1.75
+"""As metered at a relay, with its retries and its further listening. One clean try would take 1.1."""
+_EXCHANGE_UC: Final = 120
 
 
 class DownlinkDispatch:
@@ -84,7 +84,7 @@ class DownlinkDispatch:
         if engaged is not None:
             early = 1.0 * ~stages(graph, np.array(self._ranks), tries, engaged)[1]
         noise = _NOISE * np.random.default_rng(number // _STEADY_ROUNDS).random(graph.size)
-        worn = np.logaddexp(0, GENTLE * np.maximum(wear.excess(), wear.ahead) - _SPARED_EXCESS)
+        worn = np.logaddexp(0, GENTLE * wear.outlook() - _SPARED_EXCESS)
         penalty = _WORN_HOPS * worn.clip(0, _STEEP_FOLDS) + noise
         # A gateway's few neighbours may all lie beyond that. Until the first rehearsal it is only a guess.
         penalty += (worn - _STEEP_FOLDS).clip(0, 2 * _STEEP_FOLDS) * np.isfinite(wear.ahead)

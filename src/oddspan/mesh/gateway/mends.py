@@ -61,8 +61,10 @@ class Mends:
         self._superseded = False
         """The mesh runs on a later schedule, which the gateway has lost. Nobody would take a mend."""
         self.count = 0
-        self._guarded: object = self._roles(), set(), False, False, True
-        """All that the detours depend on, as it was when they were last chosen."""
+        as_planned = not any(route.mended for route in self._routes.values() if route.watches)
+        self._guarded: object = (self._roles(), set(), False, False, True) if as_planned else None
+        """All that the detours depend on, as it was when they were last chosen. Watches that were added
+        before the start may be for fades that have ended."""
 
     def review(
         self,
@@ -184,7 +186,7 @@ class Mends:
         shifts, roles = self._shifts, self._roles() | {node: role}
         unusable = (absent.keys() | (shifts.graph.positions.keys() - self._routes.keys())) - {node}
         return repairs.reattach(
-            shifts.graph, shifts.tries, shifts.wear.excess(), roles, node, sound & roles.keys(), unusable
+            shifts.graph, shifts.tries, shifts.wear.outlook(), roles, node, sound & roles.keys(), unusable
         )
 
     def _mend_breaks(
@@ -239,7 +241,7 @@ class Mends:
         lost |= {node for node in gone & routes.keys() if routes[node].role and not routes[node].detours}
         state = self._roles(), lost, traffic.calling, traffic.fading, traffic.calm
         if state != self._guarded and 4 * len(absent) < len(routes):
-            guarding = escorts.guard(shifts.graph, shifts.tries, shifts.wear.excess(), routes, gone, traffic)
+            guarding = escorts.guard(shifts.graph, shifts.tries, shifts.wear.outlook(), routes, gone, traffic)
             for node, route in finish(guarding).items():
                 self._issue(node, route)
             if coming := shifts.ledger.coming:
@@ -251,7 +253,7 @@ class Mends:
         shifts = self._shifts
         if traffic.fading:
             changed = finish(
-                escorts.guard(shifts.graph, shifts.tries, shifts.wear.excess(), routes, gone, traffic)
+                escorts.guard(shifts.graph, shifts.tries, shifts.wear.outlook(), routes, gone, traffic)
             )
             routes |= {node: replace(route, mended=route.mended + 1) for node, route in changed.items()}
             shifts.ledger.owed |= changed.keys() - {self._gateway}

@@ -1,4 +1,8 @@
-"""Each sensor's ways straight to the gateway. They change only where they have turned out poor."""
+"""Each sensor's ways straight to the gateway. They change where they have turned out poor.
+
+The ways of a whole arm of the mesh meet in a few hubs. So the few sensors that lead many others also change
+theirs to spare the worn, and those hubs take turns.
+"""
 
 from typing import Final
 
@@ -14,14 +18,19 @@ _SPARE_LOSS: Final = 0.12
 _LEAST_GAP_SLOTS: Final = 5
 _SWEEP_HOPS: Final = 2.5
 """A way that listens before the sensor does loses a sweep, which counts as so many hops."""
-_WEAR_HOPS: Final = 0.1
-"""For each e-fold of a way's price. Little cargo comes this way, and a sure way matters more."""
+_WEAR_HOPS: Final = 1.0
+_SPARED_EXCESS: Final = 1.0
+"""From this price on, each e-fold of a way's price counts as so many hops."""
 _WORST_HOPS: Final = 15
 """A way is left out if it costs so much more than the best."""
+_MOST_STEPS: Final = 32
+"""Sensors are counted along so many hops of their ways."""
 _ESCAPE_STEPS: Final = 3
 """An escape leads through at most so many sensors that have the same best way."""
 _SETTLED_HOPS: Final = 1.5
 """Ways are kept unless others would save so much each."""
+_SETTLED_SENSORS: Final = 60
+"""Or half of that, if so many sensors' best ways lead through their sender, and less for more."""
 
 
 def choose(graph: Graph, tries: Floats, excess: Floats, held: dict[int, Fallback]) -> dict[int, Fallback]:
@@ -30,13 +39,16 @@ def choose(graph: Graph, tries: Floats, excess: Floats, held: dict[int, Fallback
     cell = (timetable.fallback.span * (1 - graph.ranks / timetable.ranks)).astype(int)
     gap = min(_LEAST_GAP_SLOTS, timetable.fallback.span * 8 // timetable.ranks)
     early = (cell[graph.heads] - cell[graph.tails] < gap) & (graph.heads != graph.root)
-    hop = tries**2 + _SWEEP_HOPS * early + _WEAR_HOPS * np.logaddexp(0, excess)[graph.heads]
+    hop = tries**2 + _SWEEP_HOPS * early + _WEAR_HOPS * np.logaddexp(0, excess - _SPARED_EXCESS)[graph.heads]
     distances, parents = graph.search(hop[graph.reverse], graph.root)
     costs = hop + distances[graph.heads]
     escapes = _escapes(graph, parents.clip(-1), hop, costs)
     order = np.lexsort((costs, graph.tails))
     heads, sorted_costs, starts = graph.heads[order].tolist(), costs[order].tolist(), graph.starts.tolist()
-    ways = {}
+    firsts = (held[node].ways[:1] if node in held else () for node in graph.addresses)
+    former = np.array([graph.positions.get(own[0].node, -1) if own else -1 for own in firsts])
+    led = np.maximum(_led(former), _led(parents))
+    ways, settled = {}, (_SETTLED_HOPS / (1 + led / _SETTLED_SENSORS)).tolist()
     for at, node in enumerate(graph.addresses[:-1]):
         own = dict(zip(*(each[starts[at] : starts[at + 1]] for each in (heads, sorted_costs)), strict=True))
         best = [each for each in list(own)[:_WAYS] if own[each] <= sorted_costs[starts[at]] + _WORST_HOPS]
@@ -47,7 +59,7 @@ def choose(graph: Graph, tries: Floats, excess: Floats, held: dict[int, Fallback
         keep = (
             len(old) >= len(best)
             and {*best[1:2]} <= {*old}
-            and all(loss < _SETTLED_HOPS * (1 + row) for row, loss in enumerate(losses))
+            and all(loss < settled[at] * (1 + row) for row, loss in enumerate(losses))
         )
         ways[node] = old if keep and old and min(old) >= 0 else best
     wakers = {each for own in ways.values() for each in own[:WAKERS]}
@@ -59,6 +71,15 @@ def choose(graph: Graph, tries: Floats, excess: Floats, held: dict[int, Fallback
         )
         for at, node in enumerate(graph.addresses[:-1])
     }
+
+
+def _led(parents: Ints) -> Ints:
+    """How many sensors' ways lead through each. Ways that were chosen at different times may form circles."""
+    led, walkers = np.zeros(len(parents), np.int64), np.flatnonzero(parents >= 0)
+    for _ in range(_MOST_STEPS):
+        walkers = (above := parents[walkers])[above >= 0]
+        led += np.bincount(walkers, minlength=len(parents))
+    return led
 
 
 def outdone(graph: Graph, tries: Floats, held: dict[int, Fallback], new: dict[int, Fallback]) -> set[int]:

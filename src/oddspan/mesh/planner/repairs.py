@@ -6,14 +6,16 @@ from typing import Final
 import numpy as np
 
 from oddspan.mesh.planner.graph import Floats, Graph
-from oddspan.mesh.planner.wear import GENTLE
+from oddspan.mesh.planner.wear import GENTLE, lasting
 from oddspan.mesh.routes import Branch, TrunkRole
 
 _MOST_RELAYS: Final = 5
 _WORST_TRIES: Final = 8
 """A link that has been measured as worse is less likely to serve than the one that has just broken."""
-_WORN_HOPS: Final = (0, 6, 18), (0, 3, 15)
-"""E-folds of a relay's price, and their penalties. A mend lasts the shift, and may carry the whole mesh."""
+_WORN_HOPS: Final = 0.75
+"""For each e-fold of the price that a relay would reach."""
+_RELAY_UC: Final = 900
+"""In each round. A mend lasts the shift, and may carry the whole mesh."""
 _HOP_SLOTS: Final = 9
 """A way round that leaves its hops less time than this makes the pass late."""
 _LATE_SLOTS: Final = 2
@@ -34,7 +36,7 @@ def reattach(
     Their lists of children are left to `tidy`.
     """
     positions, role = graph.positions, roles[node]
-    costs = tries**4 + np.interp(np.logaddexp(0, GENTLE * excess), *_WORN_HOPS)[graph.heads]
+    costs = tries**4 + _WORN_HOPS * np.logaddexp(0, GENTLE * (excess + _RELAY_UC * lasting()))[graph.heads]
     costs[np.isin(graph.nodes, [*absent, *(roles.keys() - {node})])[graph.tails]] = np.inf
     costs[tries > _WORST_TRIES] = np.inf
     if (broken := graph.edge(positions[node], positions.get(role.parent, -1))) is not None:

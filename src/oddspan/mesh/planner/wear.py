@@ -27,9 +27,9 @@ USUAL_SHIFT_ROUNDS: Final = 240
 _RATION_UC: Final = 160
 """A shift may add so much to the mean of one of the worst off. With less they wear more evenly, and pay for
 more schedules."""
-_RATION_DOWNLINKS: Final = 5
-"""Or so many times its reckoned mean in the downlink, which is three fifths of the true one. Unevenness costs
-it about a third of a ration, and the sum of the two is least where they are equal."""
+_RATION_DOWNLINKS: Final = 3
+"""Or so many times its mean in the downlink. Unevenness costs it about a third of a ration, and the sum of
+the two is least where they are equal."""
 _WORST_OFF_UC: Final = 20
 """They spend so much more than a sensor whose price is 1."""
 _NEAR_WORST_UC: Final = 70
@@ -99,6 +99,11 @@ class Wear:
         worst_off = excess_uc > max(_WORST_OFF_UC, excess_uc.max() - _NEAR_WORST_UC)
         used_uc = (self.mean_uc - before_uc)[:-1]
         return bool(np.any(worst_off[:-1] & (used_uc > rations_uc[:-1] * self._batteries)))
+
+    def outlook(self) -> Floats:
+        """The logarithm of the highest price that each node has, or is foreseen to reach."""
+        highest: Floats = np.maximum(self.excess(), self.ahead)
+        return highest
 
     def excess(self) -> Floats:
         """The logarithm of each node's price."""
