@@ -205,3 +205,35 @@ The second column has both the trunk of 0d49d845 and [the second sweep of the ce
 | `storms-2`, 4101 | 0.981, 19.9%, 2.4, 4 | 0.988, 18.5%, 3.0, 0 |
 
 On `storms` the only gateway is off for 50 rounds.
+
+## Less listening, frequencies and rations
+
+These changes were kept on the strength of ledgers, and scored only afterwards. Together they lost coverage on every site below, and two sites became worse than at 0.4.1.
+Each cell is one short run: coverage with the warm-up, share of raw and years. No verdict was wrong.
+
+| seed 4101 | 1ce651b1 | with the second sweep | and less listening, 72eb63ad | and frequencies, 651eb491 | and rations and side aggregators, 485508d1 | with later fixes, 2c98d2ff |
+|---|---|---|---|---|---|---|
+| `steel-fades` | 0.9957, 20.5%, 2.3 | 0.9996, 16.1%, 2.5 | 0.9992, 16.4%, 2.6 | 0.9995, 16.5%, 2.1 | 0.986, 20.0%, 2.3 | 0.9990, 20.5%, 2.25 |
+| `rough` | 0.9960, 23.5%, 1.6 | 0.9985, 19.0%, 2.0 | | | | 0.9947, 25.3%, 1.6 |
+| `shallow` | 0.9998, 28.7%, 3.8 | 0.9997, 24.2%, 4.3 | | | | 0.9991, 23.6%, 3.8 |
+| `storms` | 0.918, 33.2% | 0.981, 18.9% | | | | 0.971, 20.5% |
+| `storms-2` | 0.981, 19.9% | 0.988, 18.5% | 0.969, 19.2% | 0.986, 18.6% | 0.967, 20.7% | 0.957, 20.9% |
+
+Another seed showed the same. Here a cell ends with the µC a round of the worst and of the 20 worst. The last column has [bounded prices](rations-and-side-aggregators.md#what-lost-in-bad-weather).
+
+| seed 5101 | with the second sweep, e80f99d3 | 651eb491 | 2c98d2ff | 6c0bca74 |
+|---|---|---|---|---|
+| `steel-fades` | 0.9994, 19.4%, 2,621, 2,230 | 0.9997, 19.0%, 2,710, 2,124 | 0.9991, 22.6%, 2,533, 2,170 | 0.9998, 19.4%, 2,566, 2,052 |
+| `rough` | 0.9992, 21.7%, 3,203, 2,671 | 0.9968, 22.3%, 2,952, 2,370 | 0.9905, 28.1%, 4,045, 3,056 | 0.9982, 22.2%, 2,955, 2,524 |
+| `storms` | 0.984, 21.6%, 2,661, 2,010 | 0.985, 21.3%, 2,446, 1,804 | 0.974, 23.0%, 2,330, 1,945 | |
+| `storms-2` | 0.991, 16.5%, 2,588, 1,902 | 0.978, 17.2%, 2,597, 2,020 | 0.980, 18.5%, 2,844, 2,059 | |
+| `shallow` | 0.99994, 21.8%, 1,599, 1,371 | 0.99991, 21.6%, 1,842, 1,319 | 0.99994, 20.8%, 1,558, 1,302 | |
+| `traffic` | 0.99997, 14.3%, 1,567, 1,346 | 0.99985, 14.7%, 1,573, 1,258 | 0.99986, 14.6%, 1,380, 1,212 | |
+
+On whole days the rations and steeper prices did lengthen life on `traffic`, at a cost in coverage and bytes. A cell is coverage, share of raw, years, and the µC of the worst and of the 20 worst.
+
+| a day | e80f99d3 | 651eb491 | 2c98d2ff |
+|---|---|---|---|
+| `traffic`, 5101 | 0.99995, 14.6%, 6.4, 1,072, 1,010 | 0.9998, 15.1%, 6.7, 1,020, 916 | 0.9994, 15.6%, 7.2, 949, 852 |
+| `traffic`, 5102 | | 0.9998, 13.2%, 7.1, 963, 874 | 0.9996, 13.7%, 7.7, 886, 810 |
+| `field`, 5101 | | 0.9983, 11.4%, 7.65, 896, 673 | 0.9975, 11.3%, 7.3, 933, 687 |

@@ -4,6 +4,9 @@ Charges are µC a round, and 806 is 8.5 years. *An arm* is the eastern 3,270 sen
 There each trunk node's load is off by a factor that is drawn for each shift (σ = 0.25), and each new schedule costs it 10,000 µC. Paper knows nothing of the census, the escorts or
 most of the fallback, so it is about 160 too low: it gave 975 and 825 for a day on which the worst and the 20 worst really paid 1,119 and 988.
 
+**Rations and the trunk's steep prices stay. The clusters' prices are now bounded, and side aggregators are gone.** [What lost in bad weather](#what-lost-in-bad-weather) says why,
+and [another entry](what-bounds-life.md) has what is left.
+
 ## The problem
 The worst-off sensor had not gained for two releases. I was to rotate without sending every route again, as delivery and repair were thought to cost the worst 200 µC.
 
@@ -53,7 +56,7 @@ Now only the briefing is frozen. The old trunk follows the stations, and the new
 And a relay that was at work in its receiver's cell in every round never tried, so it never reported the hop, and the gateway kept to that way.
 
 ## Played
-**No whole day shows a gain yet, and the rules as they now stand have had none.** All runs are single, and had a ration of 110 for any sensor above a price of 1.
+These first runs were single, and had a ration of 110 for any sensor above a price of 1.
 
 These are ledgers of the arm of seed 7202, which check no verdict. Cells are the worst and the 20 worst, so many rounds after the warm-up.
 
@@ -88,11 +91,43 @@ The second follows the ledger against paper, which still prefers 110 by 6 µC at
 
 Both rows have the other changes on either side, and a few later ones only after.
 
-## What to try next
-- **Play whole days of the rules as they stand,** against a ration that is never used up. If `field` is still short of its earlier life, its ring is paying for schedules.
-- **Spare the largest hubs the parcels.** A busy relay's toll for wear is cut to two fifths with the rest of its cost, so parcels stay on it.
-- **Shorter routes.** Helpers are three fifths of a schedule's bytes. Naming them by their places in the list of neighbours would save about a seventh of all, if both ends can agree on that list.
-- **Longer shifts in an old mesh.** Over years any shift of up to a day wears the hubs evenly, and would make delivery nearly free. Only a life that is projected from one day needs short ones.
+Those rules later had [whole days](mesh-scores.md#less-listening-frequencies-and-rations). They took `traffic` from 6.7 years to 7.2 on one seed, and from 7.1 to 7.7 on another. `field` fell from 7.65 to 7.3, which is within the noise of one run.
+
+## What lost in bad weather
+The same rules took `rough` from 22% of raw to 28%, and its coverage from 0.997 to 0.990. I suspected the many schedules. But the bytes were already four points higher in the first measured shift,
+between deliveries, so it was the schedule itself.
+
+A price had no limit, while the cost of a poor seat had one. A hub that the rehearsal put ten e-folds up was worth 20,000 times a leaf, so its neighbours went round it by any chain of links.
+The table is on paper, with a recorded census of `steel-fades` 5101 and the site's true losses, to round 600. *Values at risk* sums each seat's chance of failing twice, times the values that cross it.
+
+| clusters' prices | poor seats | mean depth | values at risk | 20 worst |
+|---|---|---|---|---|
+| E-fold in 35 µC, as before the rations | 56 | 2.9 | 154 | 1,644 |
+| E-fold in 15 µC | 169 | 4.2 | 356 | 1,527 |
+| The same, with a floor of 4 in place of 0.6 | 66 | 3.4 | 212 | 1,579 |
+| The same, with risks eight to ten times dearer | 81 | 3.5 | 227 | 1,586 |
+| The same, rising in a straight line beyond two e-folds | 90 | 3.2 | 188 | 1,572 |
+| Beyond one e-fold, and a fade costs by its share of the time | 74 | 2.9 | 125 | 1,597 |
+
+I chose the straight line, from 1.5 e-folds. It is one rule for any weather, and on paper a bound at two cost a day of `traffic` nothing: 636 against 641. Dearer risks alone do little, as an exponential soon outgrows them.
+Under fades a second try is no better than the first, so a link's risk there goes by its loss, and not by the cube of that.
+
+Helpers and escorts had been given the steep prices too, though their costs were tuned for the gentle ones. They now get those.
+
+**Side aggregators rested on a wrong cost.** The planner charges an aggregator 2 µC for each member, as if it passed the values on. The ledger shows about a quarter of that, and most of its cells' charge goes by its children.
+With that corrected, paper gave 672 for the 20 worst with side aggregators and 663 without. They added 17 hops to a trunk of 38, and each hop can break. `patches/side-aggregators.patch` has them.
+
+These are short runs of seed 5101. Each row adds to those above it, and a cell is coverage, share of raw and the 20 worst.
+
+| change | `steel-fades` | `rough` | `storms` | `traffic` |
+|---|---|---|---|---|
+| None | 0.9991, 22.6%, 2,170 | 0.9905, 28.1%, 3,056 | 0.974, 23.0%, 1,945 | 0.99986, 14.6%, 1,212 |
+| Bounded prices, fades by their share, and dearer hops | 0.9994, 19.6%, 2,165 | 0.9995, 20.5%, 2,537 | 0.975, 22.0%, 2,024 | 0.99981, 14.6%, 1,158 |
+| No side aggregators | | | 0.979, 21.4%, 1,887 | 0.99981, 14.3%, 1,157 |
+| Gentle helpers and escorts, and poor seats two to three times dearer | 0.9998, 19.4%, 2,052 | 0.9982, 22.2%, 2,524 | | |
+
+The last run of `rough` is worse than the one above it. It lost an arm twice, in rounds 46 and 63, which is all of the difference in coverage. One more delivery fell in its scored rounds, which is about half of that in bytes.
+`storms` stays under the 0.985 that it had before the rations. It loses twice as much in spells of 50% loss, and I did not trace that.
 
 ## What failed
 | tried on paper | outcome |

@@ -1,0 +1,77 @@
+# What bounds the worst-off sensor's life
+
+Charges are µC a round. 8.5 years is 806, and nine is 761. All figures are of seed 5101.
+*On paper* is a day of the real planner, dispatch and mends with a recorded census, whose loads are then reckoned with the site's true losses. Two draws differ by about 10 at the 20 worst, and 25 at the worst.
+
+## The problem
+A day of `traffic` at 2c98d2ff gave 949 for the worst and 852 for the 20 worst. `field` gave 933. Only the single worst counts, so I asked both who the worst are, and why they stand out.
+
+## The worst of `traffic` carried the fallback
+The day's worst paid 949, 943, 938 and 930, and the fifth 872. I expected trunk nodes that had overrun a shift. But a ledger of rounds 100 to 520 showed that the seven worst of the day
+were all among the eight sensors that paid most for the fallback: 190 to 420 each, where any other pays 44.
+
+The whole mesh sends only about 1.5 kB there in a round. But an arm's ways meet in a few hubs, up to half of all sensors' in one, and each load keeps such a hub listening.
+Those ways never moved. A price counted for a tenth of a hop, and a sensor kept its ways unless others saved a hop and a half. The planner saw those hubs as rested, too, since a sensor that spends 660 told its meter once in 800 rounds.
+
+| option | outcome |
+|---|---|
+| Wear counts five to fifteen times as much | Of 6,000 sensors, 340 to 740 get new ways, and the hubs' shares fall by a tenth at most. Their feeders keep their ways |
+| All ways are chosen afresh | The hubs are relieved, but 4,000 to 5,000 sensors need new ways with each schedule |
+| **Wear counts ten times as much, and a sensor keeps its ways the less, the more others it leads** | 270 new ways a schedule. On paper the 20 worst fall from 753 to 733, and the worst from 811 to 783, in one pair that charged routes twice over. A way loses 0.4 sweeps, where it lost 0.57 |
+| The same, with wear counting twenty times as much | No better, for twice the new ways |
+| Reckoning the fallback's load by a hub's share | Not built. A share costs five times as much on `traffic` as on `field`, and nothing on `steady` |
+
+In place of that reckoning, meters are told by the sixth power of the charge: every 350 rounds at 660. That is about as many notes as before, as the many that spend little tell theirs more seldom.
+
+## The planner's own choices are near their limit
+These are the 20 worst on paper, without the fallback. The linear program over the true links gave about 590 on other seeds, with no faults and no delivery.
+
+| change | worst | 20 worst |
+|---|---|---|
+| None, two draws | 704, 709 | 667, 661 |
+| Shifts of 240 rounds | 706 | 671 |
+| Shifts of up to 540 rounds, with 60% more poor seats | 713 | 657 |
+| Hops four times cheaper | 724 | 679 |
+| A price of 1 for one sensor in 50 | 711 | 670 |
+| A parent is expected to serve half as long | 700 | 677 |
+| A branch pays for the longer summaries above it (`patches/branches-pay-for-longer-summaries.patch`), two draws, without mends | 761, 709 | 680, 675 |
+| A trunk with 80% of the pass's time, which leaves none to call a lost branch | 695 | 652 |
+| Nothing is forgotten in the first day, in three pairs, one of them `field` | 1 to 24 less | 13 to 26 less |
+
+The worst are hubs that serve on the trunk in three or four shifts of nine, and rest in the others. No setting moves them by more than the noise, except the last.
+I left that out. It evens the first day's mean, from which a life is projected, and adds nothing to any battery's real life.
+
+## Term by term
+The planned terms of `traffic` are from paper. The rest is the measured day's, less those. `field` is the mean of the gateway's six neighbours, from a ledger of rounds 440 to 940.
+
+| term | `traffic`, the 20 worst | `field`, the ring | with ideal frames | what would lower it |
+|---|---|---|---|---|
+| Sleep and sample | 100 to 120 | 163 | 100, or 290 | Nothing |
+| Idle in the fallback and the downlink | 66 | 70 | 0 | Fewer sweeps cost readings |
+| Own and children's cells | 150 | 48 | 48, and 29 for a child | Weak sensors have good links only to hubs |
+| Summaries and calls | 240 | 165 | About 80 at a ring of six | Cheaper exchanges, or time for a longer trunk |
+| Backups and watches | 60 | 22 | 0 | |
+| New routes | 30 to 50 | 90 | 0 | Shorter routes |
+| Other parcels, mostly requests for invites | Under 10 | 45 | 0 | More trains for each request |
+| Loads of the fallback, and its warnings | About 100 | 45 | 0 | Fewer loads, and shorter busy spells |
+| Mends, rain, breaks and beacons | About 80 | 160 over the day | 0 | |
+| **A day** | **852** | **810** | **About 400** | |
+
+One of `field`'s six links dies at noon, so the other five paid 850 on average. I did not trace the last 160 of that day. Two of its causes are mended:
+
+- **Watches that outlived their fades.** On a wrong survey the first trunk breaks as if links faded, so the coming schedule's escorts were given 27 watches each. The gateway then took that schedule to be as it had planned it.
+  Two of the ring paid 594 for the whole first shift. It now reviews the watches of a schedule that was changed before its start.
+- **A mend's relays were priced as they were,** and not as 900 µC a round would leave them. So a sensor with dear readings was as good as a fresh one. On paper, mends cost the 20 worst 3 to 18 before, and 1 to 17 after, so the gain is within the noise.
+
+The gateway also reckoned a parcel at three fifths of its cost. It now uses the metered 1.75 µC a byte.
+
+## Redesigns whose arithmetic does not hold
+A schedule is 97 kB, and costs `field`'s ring 185,000 µC. Eight a day are 14% of what it spends, and 4 to 6% on `traffic`.
+
+| design | arithmetic |
+|---|---|
+| Five stored schedules that take turns by the clock | On the first day it saves three deliveries of eight: 37 at the ring, and about 15 on `traffic`. But a relay then serves a fifth of the day, which adds 190 in one piece. Each stored schedule also goes stale with every death and mend |
+| Shifts of six hours, with only the top hop moved by mends | It saves the ring 50. But the node in which the arms merge pays 1,700, and is an aggregator that no mend relieves. A quarter of a day takes it to about 700 |
+| Helpers named by their places in the list of neighbours | 17 bits of 128, or 13 µC at the ring. Both ends must then agree on that list through revisions and takeovers |
+
+From the second day on, stored schedules would save nearly all of the delivery. Longer shifts in an old mesh would save most of it with no new mechanism. Neither can be shown by a run of one day, and neither is built.
