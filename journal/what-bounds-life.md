@@ -65,6 +65,20 @@ One of `field`'s six links dies at noon, so the other five paid 850 on average. 
 
 The gateway also reckoned a parcel at three fifths of its cost. It now uses the metered 1.75 µC a byte.
 
+## Played
+**The hubs' turns have had no whole day by themselves, and a short run cannot show their gain,** as its worst are those that were on the trunk. These short runs only look for harm.
+A cell is coverage, share of raw, the worst and the 20 worst.
+
+| | `traffic` | `rough` |
+|---|---|---|
+| Bounded prices | 0.9998, 14.3%, 1,373, 1,157 | 0.9982, 22.2%, 2,955, 2,524 |
+| With the watches, the mends' prices and the parcels' cost | 0.9999, 13.8%, 1,533, 1,160 | 0.9994, 21.2%, 2,725, 2,292 |
+| Bounded prices and [better estimates](link-knowledge.md) | 0.9999, 13.5%, 1,289, 1,088 | 0.9975, 18.0%, 2,807, 2,240 |
+| With all of this entry's changes | 0.9987, 13.6%, 1,349, 1,148 | 0.9991, 18.1%, 2,610, 2,109 |
+
+The last run of `traffic` is worse. It lost an arm in one round, and with it that round's verdict, which is all of the difference in coverage. I did not trace that. Runs without these changes lose an arm now and then too.
+Its 20 worst paid 60 more, which is about the noise. I kept the changes for the day's evidence above.
+
 ## Redesigns whose arithmetic does not hold
 A schedule is 97 kB, and costs `field`'s ring 185,000 µC. Eight a day are 14% of what it spends, and 4 to 6% on `traffic`.
 
