@@ -8,6 +8,7 @@ from harness.side_trials import START_MS, trial, two_sided, verdict
 from harness.web.fake import Log, indexed, save_findings, served
 from harness.web.helpers import eventually
 from harness.web.receiver import hook  # noqa: F401
+from oddspan.alarms.drifts import DriftCheck, StoredDrift
 from oddspan.alarms.notes import ActionStamp, PlanWorks
 from oddspan.paging import indexer
 
@@ -56,6 +57,27 @@ def test_works_excuse_a_fed_sensor_by_its_own_rounds_times(tmp_path):
     for tick in range(1, 24):
         log.save_late(verdict(log.site, True, tick, SOUND, [0]))
         assert events(log) == [("raised", "unreached-0")] * (tick >= 22)
+
+
+@pytest.mark.parametrize("rounds", [0, 2])
+def test_a_fed_sensors_drift_alarm_rises_once_and_outlasts_both_sides_rounds_and_a_revision(tmp_path, rounds):
+    def drift(day):
+        log.save_note(
+            msgpack.encode(DriftCheck(0, day + 1, 0, [StoredDrift(1, 0, day, 630, 600, 10, None, 0)]))
+        )
+
+    log = Log(two_sided(tmp_path))
+    for number in range(rounds):
+        log.save(verdict(log.site, False, number, SOUND))
+    log.save_late(verdict(log.site, True, 0, SOUND))
+    drift(20_000)
+    log.edit(toml={"threshold = 50": "threshold = 70"})
+    for tick in range(1, 13):
+        log.save_late(verdict(log.site, True, tick, SOUND))
+        log.save(verdict(log.site, False, rounds + tick - 1, SOUND))
+    drift(20_001)
+    assert events(log) == [("raised", f"drift-{max(rounds - 1, 0)}")]
+    assert len(indexed(log).memory.panel.resettable()) == 1
 
 
 def move_to_the_mesh(log):
