@@ -40,6 +40,15 @@ def test_a_further_sensor_beyond_a_limit_pages_though_the_mesh_makes_no_round(tm
     assert events(log) == [("raised", "limit-0.1")] * 2
 
 
+def test_a_damaged_gauge_raises_no_alarm_for_the_two_that_report_in_its_round(tmp_path):
+    """Alone, those three are each apart from their second nearest. The six at rest are their peers."""
+    log = Log(two_sided(tmp_path, "[readings]\ndue_seconds = {pier = 360}\n"))
+    for tick in range(30):
+        values = with_damage(at0=-200 * (tick > 5))
+        log.save_late(verdict(log.site, True, tick, np.where(np.arange(9) // 3 == tick % 3, values, np.nan)))
+    assert events(log) == [("raised", "outlier-1-0")]
+
+
 def test_two_fed_rounds_of_one_tick_count_as_one(tmp_path):
     log = Log(two_sided(tmp_path))
     for tick, unreached in (0, [8]), (0, []), (1, [8]), (1, []):

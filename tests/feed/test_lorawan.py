@@ -10,10 +10,20 @@ import numpy as np
 
 from harness.feeds import Bench, readings, wired_site
 from harness.made_servers import chirpstack
+from oddspan.cli.sources import add_source
 from oddspan.site.load import load_site
 
 PAGE = Path(__file__).parents[2] / "docs/lorawan.md"
 START_S, ROUND_S = 1805961600, 600
+
+
+def test_a_declaration_is_proposed_from_an_uplink_whose_key_is_no_channels_name(tmp_path):
+    folder, sample = wired_site(tmp_path / "site").folder, tmp_path / "uplink.json"
+    decoded = {"microstrain": 601, "temperature": 4, "battery": 3.6}
+    sample.write_text(json.dumps(chirpstack("H1", "2026-03-25T08:00:00+00:00", decoded)))
+    add_source(sample, folder, topic="mqtt://broker/application/+/device/+/event/up", yes=True)
+    (source,) = load_site(folder, live=True).settings.sources
+    assert (source.value_column, source.temperature_column) == ("microstrain", "temperature")
 
 
 def test_each_round_waits_for_every_device_and_no_uplink_is_held_or_late(tmp_path):

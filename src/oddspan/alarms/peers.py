@@ -3,6 +3,7 @@
 A reading is apart if under k *peers* lie within d of it, or if its verdict lists it as certain. Peers are the
 channel's other sensors, each at its latest reading within `carry_seconds`, or within its `due_seconds` if
 that is longer. So gauges that report in turn are compared, and a late logger leaves nobody without twins.
+A verdict's certainty leaves out the slow sensors that are at rest, so it does not count where any is a peer.
 
 Failed members must not hide one another. So sensors in a serious spell are no peers, unless they are over a
 quarter of the channel. So many are more likely a wrong threshold. `failures.py` says which they are.
@@ -78,7 +79,10 @@ def compared(
     is_read[own[SENSOR]] = is_failed[failed] = is_unreached[[*members(decision.unreached)]] = True
     last = last[:, : np.searchsorted(last[SENSOR], site.sensors)]
     last = last.take(np.flatnonzero(~is_read[last[SENSOR]]), axis=1)
-    last = last[:, abs(instant - last[INSTANT]) <= _carry_rounds(site)[last[SENSOR]]]
+    carry_rounds = np.maximum(
+        _paces(site)[last[SENSOR]], site.settings.feed.carry_seconds / site.round_seconds
+    )
+    last = last[:, abs(instant - last[INSTANT]) <= carry_rounds]
     steps[last[SENSOR]], steps[own[SENSOR]] = steps_under(last, site, latest), own[VALUE]
     channels, among_failed, crowds = [*decision.channels], set[int](), {}
     for index, (channel, sensors) in enumerate(zip(site.channels, _members(site), strict=True)):
@@ -95,7 +99,8 @@ def compared(
         if (is_peer.all() and whole.is_asked.all()) or len(sensors) <= k:
             continue
         listed = {each.sensor: each for each in _apart(whole, is_peer, k, d)}
-        proved = {each.sensor: each for each in channels[index].threshold if each.certain}
+        any_rests = (_paces(site)[sensors[~whole.is_asked]] > 1).any()
+        proved = {each.sensor: each for each in channels[index].threshold if each.certain and not any_rests}
         channels[index] = ChannelVerdict(False, [*(listed | proved).values()], [], channels[index].beyond)
         if doubtful := [sensor for sensor in listed if sensor not in proved]:
             company = _company(steps[doubtful], np.sort(values), d) - 1
@@ -170,8 +175,9 @@ def _members(site: Site) -> list[NDArray[np.intp]]:
 
 
 @lru_cache(8)
-def _carry_rounds(site: Site) -> NDArray[np.float64]:
-    rounds = np.full(site.sensors, site.settings.feed.carry_seconds / site.round_seconds)
+def _paces(site: Site) -> NDArray[np.int64]:
+    """The rounds between each slow sensor's readings, and 0 for the others."""
+    rounds = np.zeros(site.sensors, np.int64)
     for start, stop, pace in slow_stretches(site):
-        rounds[start:stop] = np.maximum(rounds[start:stop], pace)
+        rounds[start:stop] = pace
     return rounds

@@ -257,6 +257,11 @@ class Proposer:
         )
 
 
+def may_be_a_value(key: str, cell: Cell) -> bool:
+    is_a_figure = not isinstance(cell, bool | None) and is_number(str(cell))
+    return is_a_figure and not (_is_an_aside(key) or is_temperature(key) or _may_be_a_flag(key, cell))
+
+
 def _in_celsius_first(cell: str) -> tuple[bool, bool]:
     unit = temperature_unit(cell) or ""
     return is_other_than_celsius(unit), not unit

@@ -2,6 +2,7 @@
 
 import time
 from contextlib import closing
+from itertools import chain
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Any, Final, NamedTuple
@@ -17,7 +18,7 @@ from oddspan.feed.messages import documents, flattened, is_json, records_in
 from oddspan.feed.notices import Notices
 from oddspan.feed.pieces import PieceReader
 from oddspan.feed.presets import PRESETS, Record
-from oddspan.feed.propose import Proposer
+from oddspan.feed.propose import Proposer, may_be_a_value
 from oddspan.feed.revision_intervals import RevisionIntervals
 from oddspan.feed.rosters import LiveRoster
 from oddspan.feed.sources import FeedOptions, Wiring, layer_of
@@ -139,6 +140,11 @@ class SourceSample:
             name: [str(x) for x in keys if x in cells and not is_a_sensor[str(x)]]
             for name, keys in fitting.items()
         }
+        # A record that names a sensor and has only one figure has its value, whatever the codec calls that.
+        named = [cells[x] for x in found["sensor"][:1] if isinstance(cells[x], str)]
+        figures = [x for x in cells if x not in chain(*found.values()) and may_be_a_value(ends[x], cells[x])]
+        if named and self._proposer.sensor(named[0]) is not None and len(figures) == 1:
+            found["value"] += [x for x in figures if not is_a_sensor[x]]
         return {name: keys[0] for name, keys in found.items() if keys}
 
     def read(self, declared: Declaration) -> SampleReading:
