@@ -18,7 +18,7 @@ from typing import Final, NamedTuple
 from oddspan.detect.bits import Reader, Writer
 from oddspan.errors import DecodeError
 from oddspan.mesh.mac import frames
-from oddspan.mesh.mac.hopping import beats_of, draw, is_slow_beat
+from oddspan.mesh.mac.hopping import SLOW_BEAT, beats_of, draw
 from oddspan.mesh.mac.link import Link, Message, Outgoing
 from oddspan.mesh.routes import NOTICE_BYTES, UNDECIDED, Neighbour, ScheduleId, ScheduleNotice
 from oddspan.mesh.timetable import CALM_SWEEPS, RING_RANKS, TRAIN_LANES, USUAL_SWEEPS, Timetable
@@ -347,8 +347,8 @@ class Forwarder:
         """Outside the downlink. gateway/inward.py says what for."""
         timetable, (node, rank) = self._link.timetable, held.to
         if held.parcel.waits:
-            beats = beats_of(node, timetable.beat, timetable.fallback_end(USUAL_SWEEPS), timetable.last_call)
-            return [each for each in beats if is_slow_beat(each, timetable.beat)]
+            first = timetable.fallback_end(USUAL_SWEEPS)
+            return beats_of(node, SLOW_BEAT * timetable.beat, first, timetable.last_call)
         hurried = rank < self._depth or held.heading.deputed is not None
         return timetable.fallback_cells(rank, USUAL_SWEEPS) if hurried else ()
 

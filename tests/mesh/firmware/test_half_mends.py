@@ -51,6 +51,24 @@ def test_a_hop_that_works_by_a_detour_stays_whole_while_some_get_no_mend(tmp_pat
     assert not role or child not in dict(role.children)
 
 
+def test_a_hop_keeps_its_detours_until_its_sender_has_been_moved(tmp_path, firmware):
+    def choosy(sensor, *more):
+        if sensor.link.node != child:
+            mend(sensor, *more)
+
+    site, mend = long_strip(tmp_path, 20), Sensor._mend
+    child, parent = hop(site, 2)
+    with no_new_schedule(), patch.object(Sensor, "_mend", choosy):
+        played(site, cut(site, 5, child, parent))
+    assert schedule_of(firmware).routes[child].role.parent != parent
+    ways = [way for way in firmware[child].held.route.detours if way.neighbour == parent]
+    assert len(ways) >= 2
+    for way in ways:
+        for escort, watch in zip(way.nodes, way.watches, strict=False):
+            assert watch in firmware[escort].held.route.watches
+    assert any(way.nodes[-1] == child for way in firmware[parent].held.route.detours)
+
+
 @known_issue("its mends take longer to arrive than its hops take to seem broken")
 def test_a_lossy_chain_does_not_decay(tmp_path):
     """Its downlink is far slower than its hops seem to break."""

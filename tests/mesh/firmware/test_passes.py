@@ -12,6 +12,7 @@ from harness.scenes import event, played, power, unreached
 from oddspan.detect.plan import Planner
 from oddspan.mesh.collect.cargo import Topic
 from oddspan.mesh.downlink import Heading
+from oddspan.mesh.gateway.collector import Collector
 from oddspan.mesh.gateway.mends import Mends
 from oddspan.mesh.sensor import Sensor
 from oddspan.mesh.updates import Update
@@ -70,6 +71,22 @@ def test_a_trunk_that_needs_calls_gets_them_before_the_fallback_is_over(tmp_path
     decisions = played(calling(tmp_path, 30)).decisions
     before, after = (min(each.decided_slot for each in part) for part in (decisions[4:9], decisions[20:]))
     assert after < before - 150
+
+
+def test_a_trunk_whose_gateway_mostly_awaits_the_fallback_gets_no_call_that_only_puts_the_next_off(
+    tmp_path, blind_plans
+):
+    def holding(collector, until):
+        held.append(collector._link.round)
+        hold(collector, until)
+
+    site, held, hold = calling(tmp_path, 24), [], Collector._offer_hold
+    leaves = [node for node, route in installed(site).items() if not (route.families or route.role)]
+    deaths = [event(site, number, 0, "sensor_off", node) for number, node in enumerate(leaves[:23], 1)]
+    with patch.object(Collector, "_offer_hold", holding):
+        decisions = played(site, *deaths).decisions
+    assert all(len(each.explanation.passes) > 1 for each in decisions)
+    assert max(held, default=0) < 15
 
 
 def test_every_hop_has_detours_whose_escorts_listen_about_three_times_a_round(tmp_path, firmware):

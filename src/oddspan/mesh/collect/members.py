@@ -25,6 +25,7 @@ class Members:
         "_answered",
         "_full",
         "_kinds",
+        "_label",
         "_outdated",
         "_route",
         "_withheld",
@@ -48,6 +49,8 @@ class Members:
         """Its children's answers to those."""
         self._full: Report | None = None
         """Its own last report, with all its earlier answers."""
+        self._label: Label | None = None
+        """That report's, which outlasts it."""
 
     @property
     def known_bytes(self) -> int:
@@ -57,8 +60,18 @@ class Members:
     def note(self, reports: list[Report]) -> None:
         """As they come. Only those that are still on the trunk can be merged with later ones."""
         if self._route.cluster and self.digest.builds_on_earlier:
-            for report in reports:
-                self.known |= report.answers if report.stray is None else {}
+            for report in (each for each in reports if each.stray is None):
+                self.known = {
+                    (label, name): summaries
+                    for (label, name), summaries in self.known.items()
+                    if label == report.label or label.clusters.isdisjoint(report.label.clusters)
+                } | report.answers
+        self._make_room()
+
+    def _make_room(self) -> None:
+        """Its own answers go first, as only a receiver off the trunk needs those."""
+        if self.known_bytes > _KNOWN_BYTES:
+            self._full = None
         if self.known_bytes > _KNOWN_BYTES:
             self.forget()
 
@@ -102,12 +115,12 @@ class Members:
             return self.answer(question, reports)
         if not self.digest.builds_on_earlier or own.question != question.name:
             return [own, *others]
-        parts, before = [each for each in reports if id(each) not in map(id, others)], self._full
+        parts, before = [each for each in reports if id(each) not in map(id, others)], self._label
         self._full = full = own._replace(earlier=tuple(self._earlier(question, parts)))
         self._answered.append(question)
-        if self.known_bytes > _KNOWN_BYTES:
-            self.forget()
-        return [full if before and before.label != own.label else own, *others]
+        self._label = own.label
+        self._make_room()
+        return [own if before in (None, own.label) else full, *others]
 
     def _earlier(self, latest: Question, parts: list[Report]) -> Iterator[tuple[QuestionId, Summaries]]:
         for name, queries in self._answered:

@@ -313,15 +313,15 @@ class Relay:
         link = self._link
         if self.eager and not self._last:
             end = trunk.call_due(link.timetable.fallback_end(self._route.sweeps), role.lead)
-            self._offers.cells = self._call_beats(trunk.call_due(self._next_due(), role.lead), end)
+            self._offers.cells = self._call_beats(self._next_due(), role.lead, end)
             if not self._cargo:
                 self.unpack((yield from link.receive(sorted({*self._offers.cells, *cells}), for_time=True)))
 
-    def _call_beats(self, due: int, until: int) -> range:
+    def _call_beats(self, start: int, lead: int, until: int) -> list[int]:
         link = self._link
         if role := self._route.role:
-            link.appoint(role.parent, link.node, due)
-        return trunk.call_beats(link, link.node, due, until)
+            link.appoint(role.parent, link.node, trunk.call_due(start, lead))
+        return trunk.call_beats(link, link.node, start, lead, until)
 
     def _is_doubted(self, role: TrunkRole) -> bool:
         """Whether its parent may have lacked it for so long that it listens only when the report is due."""
@@ -372,8 +372,8 @@ class Relay:
                 if self._cargo.reports and link.now < timetable.last_call:
                     yield from self._send_up(self._standing)
                     continue
-            due = trunk.call_due(self._due, self._lead or lead)
-            beats = self._call_beats(due, link.end if self._asked or self._due > start else until)
+            end = link.end if self._asked or self._due > start else until
+            beats = self._call_beats(self._due, self._lead or lead, end)
             if not (messages := (yield from link.receive(beats, for_time=True))):
                 if self._asked:  # Its answer may still be on offer to its parent.
                     yield from link.run_tasks(link.end)

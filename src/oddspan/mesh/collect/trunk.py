@@ -16,11 +16,11 @@ from oddspan.errors import DecodeError
 from oddspan.mesh.collect.feeders import Reach
 from oddspan.mesh.collect.reports import Question, read_question, write_question
 from oddspan.mesh.mac import detours, frames
-from oddspan.mesh.mac.hopping import beats_of, draw
+from oddspan.mesh.mac.hopping import SLOW_BEAT, beats_of, draw
 from oddspan.mesh.mac.link import Link, Message, Outgoing
 from oddspan.mesh.recorder import SUMMONS_BYTES
 from oddspan.mesh.routes import NOTICE_BYTES, Branch, ScheduleNotice, TrunkRole
-from oddspan.mesh.timetable import Timetable
+from oddspan.mesh.timetable import MOST_SWEEPS, USUAL_SWEEPS, Timetable
 
 EVEN: Final = 4
 """The stretch that leaves gaps as they are. A pass with longer summaries has a greater one."""
@@ -30,6 +30,8 @@ _STRAY_FIFTHS: Final = (5, 5, 4, 4, 4, 4, 4, 4)
 _LATE_FIFTHS: Final = 2
 """Off the trunk no plan gives turns, so a sender uses only so many fifths of its first beats, and of the
 others. With more, three that are late together would jam each other for seconds."""
+_PROMPT_BEATS: Final = 2
+"""A call that has not come in so many is overdue."""
 LATE_BEATS: Final = 20
 _LEAST_BEATS: Final = 12
 """However late a report is, it is offered for so many."""
@@ -170,8 +172,24 @@ def standing_times(timetable: Timetable, span: int, stretch: int) -> TrunkPass:
     return TrunkPass.between(start, end, span, stretch)
 
 
-def call_beats(link: Link, node: int, due: int, until: int) -> range:
-    return beats_of(node, link.timetable.beat, max(due, link.now), min(until, link.end))
+def lull(timetable: Timetable, start: int) -> range:
+    """The slots in which a call that is due at `start` finds the trunk on its slow beats, if it leaves then.
+
+    A gateway that is late mostly awaits the fallback's last sweep, so the slow beats end with that.
+    """
+    overdue = max(start, timetable.fallback_end(USUAL_SWEEPS)) + _PROMPT_BEATS * timetable.beat
+    return range(overdue, timetable.fallback_end(MOST_SWEEPS))
+
+
+def call_beats(link: Link, node: int, start: int, lead: int, until: int) -> list[int]:
+    """Those still to come, for a call that is due to leave the gateway at `start`.
+
+    The slow ones are among the others, so two nodes that differ on `start` still meet.
+    """
+    beat, slots, end = link.timetable.beat, lull(link.timetable, start), min(until, link.end)
+    slow = beats_of(node, SLOW_BEAT * beat, call_due(slots.start, lead), call_due(slots.stop, lead))
+    beats = beats_of(node, beat, max(link.now, call_due(start, lead)), end)
+    return [each for each in beats if each in slow or not slow.start <= each < slow.stop]
 
 
 def late_end(link: Link, times: TrunkPass) -> int:
@@ -217,7 +235,7 @@ class Offers:
         self.withdraw()
         for node, gap in branches:
             own = call._replace(lead=call.lead + gap, gap=gap)
-            slots = call_beats(link, node, call_due(start, own.lead), until)
+            slots = call_beats(link, node, start, own.lead, until)
             link.appoint(link.node, node, call_due(start, own.lead))
             body = own.encode(link.node, link.round)
             if node in doubtful:

@@ -106,6 +106,8 @@ class Collector:
         """These two are of any report."""
         self.calls, self.call_due = 0, self._link.timetable.fallback_end(self._sweeps)
         self._bytes = self._longest = 0
+        self.awaits_fallback = False
+        """Whether it still lacked a sensor at the end of the standing pass."""
         self._lateness = 0
         """Of the last report of the standing pass."""
         self.direct = frozenset[int]()
@@ -278,7 +280,9 @@ class Collector:
             return 0
         hop = max(beat, _MEETING_SLOTS) + 1 + query_bytes // FRAGMENT_BYTES
         down = max(trunk.call_due(0, span), span * hop // (beat + 5))
-        return max(0, self.call_due - self._link.now) + down + span * self._call_stretch // EVEN + 2 * beat
+        if (now := self._link.now) in (lull := trunk.lull(self._link.timetable, self.call_due)):
+            down += min(lull.stop - now, span * (SLOW_BEAT - 1) * beat // (2 * (beat + 5)))
+        return max(0, self.call_due - now) + down + span * self._call_stretch // EVEN + 2 * beat
 
     def passes_left(self) -> int:
         """How many there is time for, if each has to wait for a branch."""
@@ -433,9 +437,7 @@ class Collector:
         call = Call(
             0, None, True, TrunkPass(0, 0, self.stretch), notice=notice, unread=unread, summons=summons
         )
-        call = call._replace(
-            eager=self.traffic.calling and not self.traffic.fading, plan=None if self._unsent else plan
-        )
+        call = call._replace(eager=self.traffic.eager, plan=None if self._unsent else plan)
         start, timetable = max(link.now, self.call_due), link.timetable
         until = max(timetable.downlink, start + (3 * SLOW_BEAT + 2 * len(self.feeders.all)) * timetable.beat)
         until = min(until, start + timetable.busy_slots // _FINAL_PATIENCE_PART)
@@ -451,11 +453,13 @@ class Collector:
         unheard, known = self.aggregators.unheard(self.standing), set[int]().union(*self._breaks)
         self._breaks.append(broken | unheard)
         usual = 2 * usual_bytes(self.sensors / 2)
-        now = Traffic(1 + self.calls, self._bytes / usual, max(len(broken - known), bool(unheard - known)))
+        breaks = max(len(broken - known), bool(unheard - known))
+        now = Traffic(1 + self.calls, self._bytes / usual, breaks, self.awaits_fallback)
         if self._value_bytes:  # A usual trunk has two ways. More break more often, though no link fades.
             now = now._replace(breaks=2 * now.breaks / max(2, len(self.feeders.prompt)))
         self._rounds += 1
-        memories = _TRAFFIC_MEMORY, _TRAFFIC_MEMORY, min(_TRAFFIC_MEMORY, 1 - 1 / self._rounds)
+        memory = _TRAFFIC_MEMORY
+        memories = memory, memory, min(memory, 1 - 1 / self._rounds), memory
         self.traffic = Traffic(
             *(m * (a - b) + b for m, a, b in zip(memories, self.traffic, now, strict=True))
         )

@@ -216,6 +216,7 @@ class Gateway:
         lack = (
             Shortfall.NOBODY if not (left := lacking()) else Shortfall.FEW if left <= few else Shortfall.MANY
         )
+        collector.awaits_fallback = bool(left)
         # The dead are invited for ever, and few that come back need the fallback.
         lack = max(lack, Shortfall.FEW if self.absences.inviting and link.round % 2 else Shortfall.NOBODY)
         yield from tell_lack(link, lack)

@@ -53,10 +53,6 @@ def draw(choices: int, *salt: int) -> int:
     return ((word ^ word >> 29) * 0xBF58476D1CE4E5B9 >> 40 & 0xFFFFFFFF) % choices
 
 
-def is_slow_beat(slot: int, beat: int) -> bool:
-    return slot % (beat * SLOW_BEAT) < beat
-
-
 def beats_of(node: int, beat: int, start: int, end: int) -> range:
     """The slots in which a node listens while it awaits a message."""
     return range(start + (draw(beat, node) - start) % beat, end, beat)

@@ -110,18 +110,29 @@ def guard(
     for upward, neighbours in (True, ups), (False, downs):
         for way, detour in _time(graph.timetable, roles, neighbours, held, upward).items():
             detours[way[0]].append(detour)
-            needed = later(upward, way[-1] != detour.neighbour, fading, traffic.calling)
+            needed = later(upward, way[-1] != detour.neighbour, fading, traffic.calling, traffic.eager)
             # Each change is a mend for every escort, so more are kept until the trunk is surely calm.
-            kept = later(upward, False, fading or not traffic.calm, True)
+            kept = later(upward, False, fading or not traffic.calm, True, not fading)
             for escort, first in zip(way[1:-1], detour.watches, strict=True):
                 watches[escort].update(first + each for each in needed)
                 watches[escort].update(each for each in routes[escort].watches if each - first in kept)
+    if _is_moving(roles):
+        for node, route in routes.items():
+            new = {way.nodes for way in detours[node]}
+            detours[node] += [way for way in route.detours if way.nodes not in new]
+            watches[node].update(route.watches)
     wanted = {node: (tuple(sorted(detours[node])), tuple(sorted(watches[node]))) for node in routes}
     return {
         node: replace(routes[node], detours=own, watches=slots)
         for node, (own, slots) in wanted.items()
         if (own, slots) != (routes[node].detours, routes[node].watches)
     }
+
+
+def _is_moving(roles: dict[int, TrunkRole]) -> bool:
+    """Whether a mend is moving a hop. That needs its old detours until its sender has the new route."""
+    children = ((node, child) for node, role in roles.items() for child, _ in role.children)
+    return any(child in roles and roles[child].parent != node for node, child in children)
 
 
 def _ways(
@@ -183,7 +194,7 @@ def _time(
 
 
 def _later(
-    timetable: Timetable, span: int, upward: bool, skips: bool, fading: bool, calling: bool
+    timetable: Timetable, span: int, upward: bool, skips: bool, fading: bool, calling: bool, eager: bool
 ) -> set[int]:
     """All of an escort's watches in one direction, from its first."""
     if calling:
@@ -192,8 +203,7 @@ def _later(
         watches = _CALM if not fading else _FADING_SKIP if skips else _FADING
     step, stride = watch_step(timetable), period(timetable)
     late = -((timetable.backups.stop - call_due(late_call(timetable), span)) // stride) if upward else 0
-    # Where links fade, no call goes before the fallback is over.
-    early = late - (late_call(timetable) - timetable.trunk_end) // stride * (not fading)
+    early = late - (late_call(timetable) - timetable.trunk_end) // stride * eager
     steps = watches.answer if upward else watches.call
     passes = {stride * start + step * each for start in (early, late) for each in steps}
     return passes | {step * each for each in watches.report if upward}

@@ -54,6 +54,7 @@ _FADING_BREAKS: Final = 0.25
 _CALM_BREAKS: Final = 0.1
 """And to have stopped once it does in fewer than so many."""
 _CALLING_PASSES: Final = 1.3
+_EAGER_WAITS: Final = 0.25
 _GROWTH_POWER: Final = 0.6
 """A summary grows as this power of the sensors that it counts."""
 _USUAL_BYTES: Final = 3.0
@@ -68,6 +69,8 @@ class Traffic(NamedTuple):
     """Its bytes, over those of one usual pass."""
     breaks: float = 0
     """Reports that have left it at another place than in the round before."""
+    waits: float = 0
+    """The part of the rounds in which the gateway has awaited the fallback."""
 
     @property
     def fading(self) -> bool:
@@ -81,6 +84,12 @@ class Traffic(NamedTuple):
     def calling(self) -> bool:
         """Whether verdicts often need a call."""
         return self.passes > _CALLING_PASSES
+
+    @property
+    def eager(self) -> bool:
+        """Whether the trunk listens for a call before the fallback is over. Each round that must await the
+        fallback then takes a further call, to put the first off."""
+        return self.calling and not self.fading and self.waits < _EAGER_WAITS
 
     def afresh(self) -> "Traffic":
         """As it is expected on a new trunk, which avoids the links that have failed. None avoids fades."""
