@@ -51,16 +51,19 @@ The next runs have bounded prices in the forest, and all changes of this entry. 
 | `steel-fades` | 0.99942, 19.6%, 2,165 | 0.99994, 17.2%, 2,155 |
 | `rough` | 0.99948, 20.5%, 2,537 | 0.99747, 18.0%, 2,240 |
 | `shallow`, against 2c98d2ff | 0.99994, 20.8%, 1,302 | 0.99997, 19.0%, 1,260 |
+| `restless`, against 2c98d2ff | 0.99908, 16.2%, 1,381 | 0.99972, 15.2%, 1,160 |
+| `shallow` on seed 5102 | | 0.99991, 19.7%, 1,193 |
 
 `rough` had one round without an exact verdict, which alone is 0.0028. Its run before still had side aggregators in the code, as had that of `steel-fades`, but links that fade grew none.
-After these runs a complaint got back its old weight against the survey, and probes that are mostly lost overrule it a little sooner. A test had shown that a dead link of the gateway looked too good.
+Before the last two rows, a complaint got back its old weight against the survey, and probes that are mostly lost overrule it a little sooner. A test had shown that a dead link of the gateway looked too good.
 
 ## What it did to the fault tests
-Every measured schedule was drawn anew, and two tests met old faults.
+Every measured schedule was drawn anew, and three tests changed their results.
 
 - After an aggregator's death, the relays above it waited in a second round on one of seven strips, both before and after. The test's own strip is now that one.
 - The sensor that only one neighbour still hears became an aggregator. That heard its calls, and so never searched for a way: it and ten members stayed out. It now searches once nobody has taken its report in two rounds.
   With two of six neighbours it still loses its own reading in many rounds, as the gateway's mends try its dead links one by one.
+- On a wrong survey, one sensor of 1,200 got no order for a snapshot in 17 rounds, while new routes filled the downlink. That was one seed of eight, against none at 2c98d2ff, and the next change of schedules ended it. I did not find why its order was left out.
 
 ## What did not pay
 | tried | outcome |
