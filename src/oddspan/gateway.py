@@ -83,7 +83,7 @@ class Port:
     def _adopt(self, site: Site) -> None:
         self.site = site
         """Under the revision that is in force. It changes only as a round begins."""
-        self.sensors = {site.names[sensor]: sensor for span in site.roster for sensor in range(*span)}
+        self.sensors = {site.names[sensor]: sensor for span in site.side().roster for sensor in range(*span)}
         """Each sensor's number, by name."""
         self._name_of = {sensor: name for name, sensor in self.sensors.items()}
         self._digest = self._client.follower.history.digests[site.revision]
@@ -147,7 +147,7 @@ class Port:
     ) -> Answer:
         """From the round's readings, by sensor name and in their channels' units. NaN is no reading.
 
-        So is a value outside its channel's `range`. A name that is not in the roster is passed over: a
+        So is a value outside its channel's `range`. A fed name, or one not in the roster, is passed over: a
         revision may retire it, or add it later. A sensor that is left out is unreached, unless the site says
         that it is not due in every round. Then it has no reading. A relay that was heard is given as NaN.
 

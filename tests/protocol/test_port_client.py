@@ -10,6 +10,7 @@ import pytest
 
 from harness.sites import random_site
 from harness.station.port import revised
+from harness.two_sides import add_fed_channel
 from oddspan import gateway
 from oddspan.protocol.messages import Notice, StationToGateway
 from oddspan.protocol.names import FIRST_CLOCK, RoundName
@@ -171,3 +172,11 @@ def test_what_a_gateway_is_learning_outlasts_its_restart_under_an_older_folder(r
     rig.restart()
     rig.reply(8, 0, revisions=notices(revised(learning, rig.folder / "closed", {})))
     assert len(next(answers(rig, [50])).lines) == len(rig.port.sensors)
+
+
+def test_a_gateway_passes_over_the_readings_of_sensors_that_are_fed(rig):
+    add_fed_channel(rig.folder / "site")
+    rig.restart()
+    rig.reply(FIRST_CLOCK, 0)
+    answer = rig.port.answer(rig.begin(), {"H1": 600, "S0": 600})
+    assert (answer.guests, len(answer.missing)) == ([], 7)

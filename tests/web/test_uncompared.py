@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from harness import side_trials
 from harness.feeds import wired_site
 from harness.web.fake import decide, decide_exactly, served
 from harness.web.helpers import eventually, get, http
@@ -133,3 +134,11 @@ def test_gauges_that_are_compared_at_each_upload_get_no_warning_before_the_next(
             cluster.save_late(verdict(cluster, number, ALL[2:]))
         (warning,) = warnings(cluster)
         assert "on H1, H2:" in warning
+
+
+def test_the_meshs_rounds_warn_of_no_slow_channel_that_is_fed(tmp_path, warnings):
+    site = side_trials.two_sided(tmp_path / "site", "[readings]\ndue_seconds = {pier = 360, S0 = 60}\n")
+    with served(site, tmp_path) as cluster:
+        for number in range(50):
+            cluster.save(side_trials.verdict(site, False, number, [600] * 9))
+        assert warnings(cluster) == []

@@ -111,7 +111,7 @@ class UncomparedSensors:
             if verdict is None:
                 self._sensors = {}  # It may have compared any of them.
             elif saved_at >= rounds - back and not verdict.fed:
-                self._take(verdict, sites[verdict.revision], saved_at)
+                self._take(verdict, sites[verdict.revision].side(), saved_at)
         self._sensors = {n: each for n, each in self._sensors.items() if each.saved_at >= rounds - memory}
 
     def _verdicts(self, rounds: int, late: int) -> Iterator[tuple[int, Decision | None]]:
@@ -157,7 +157,7 @@ class UncomparedSensors:
 def _patience(site: Site) -> dict[int, int]:
     """The rounds to wait, for each channel that has slow sensors, a threshold and more than k sensors."""
     slowest = np.zeros(len(site.channels), np.int64)
-    for start, stop, pace in slow_stretches(site):
+    for start, stop, pace in slow_stretches(site.side()):
         np.maximum.at(slowest, site.channel_of[start:stop], pace)
     return {
         index: max(_INTERVALS * pace, site.alarms.unreached_rounds)
