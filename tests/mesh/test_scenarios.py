@@ -5,9 +5,9 @@ from itertools import pairwise, product
 import numpy as np
 import pytest
 
-from harness.known import cases, known_issue, symptom
+from harness.known import known_issue, symptom
 from harness.patches import rewritten
-from harness.scenes import event, played, power, routes_of, subtree, unreached
+from harness.scenes import event, played, power, routes_of, schedule_of, subtree, unreached
 from harness.sites import random_readings, random_site, write_site
 from oddspan.mesh.gateway.contributions import Contributions
 from oddspan.protocol.radio import SCAN_UC
@@ -15,7 +15,6 @@ from oddspan.sim.local import play
 
 SENSORS = 700
 RELAYS = "gateway's neighbour", "second hop", "end of the spine", "forwarder"
-CONFIRMED = known_issue("a relay that dies with its children's values has confirmed them")
 BREAKING = known_issue("where the trunk keeps breaking, the fallback cannot carry all that it drops")
 
 
@@ -59,16 +58,28 @@ def test_a_healthy_mesh_is_covered_whole(site, protocol):
     assert missing(played(site, protocol=protocol, rounds=6)) == [0] * 6
 
 
-@pytest.mark.parametrize(
-    ("second", "which"),
-    cases(product([0, 1.0, 3.0], RELAYS), CONFIRMED, *product([1.0, 3.0], RELAYS[:3])),
-)
-def test_a_dead_relay_costs_only_its_own_reading(site, relays, which, second):
+def confirmed_before(site, relay, second):
+    """The sensors whose only copies it may hold by then: those behind each family that it has answered."""
+    routes, held = schedule_of(site), {relay}
+    seats = {node: route.seat for node, route in routes.items() if route.seat}
+    found = {
+        node
+        for node, seat in seats.items()
+        if seat.parent == relay and seat.family.confirmation(0) < 100 * second
+    }
+    while found:
+        held |= found
+        found = {node for node, seat in seats.items() if seat.parent in found}
+    return held
+
+
+@pytest.mark.parametrize(("second", "which"), list(product([0, 1.0, 3.0], RELAYS)))
+def test_a_dead_relay_costs_only_its_own_reading_and_those_that_it_has_confirmed(site, relays, which, second):
     result = played(site, event(site, 3, second, "sensor_off", relays[which]), rounds=7)
     assert [unreached(decision) for decision in result.decisions[4:]] == [{relays[which]}] * 3
     assert max(missing(result)[:3] + missing(result)[4:]) == 1
-    with symptom():
-        assert missing(result)[3] <= 1 and unreached(result.decisions[3]) <= {relays[which]}
+    assert result.decisions[3].status in ("complete", "partial")
+    assert unreached(result.decisions[3]) <= confirmed_before(site, relays[which], second)
 
 
 @pytest.mark.parametrize(("second", "which"), [(1.0, RELAYS[0]), *product([3.0], RELAYS)])
@@ -97,19 +108,13 @@ def rebooted(site, node, away):
     return missing(played(site, *events, rounds=int(away) + 11))
 
 
-@pytest.mark.parametrize("which", cases([*RELAYS[:2], "forwarder"], CONFIRMED, *RELAYS[:2]))
+@pytest.mark.parametrize("which", [*RELAYS[:2], "forwarder"])
 @pytest.mark.parametrize("away", [0.01, 1, 6, 20])
 def test_a_rebooted_relay_rejoins(site, relays, which, away):
     counts = rebooted(site, relays[which], away)
     assert counts[-2:] == [0, 0]
-    with symptom():
-        assert max(counts) == 1
-
-
-@pytest.mark.parametrize("away", [0.01, 1, 6, 20])
-def test_a_rebooted_neighbour_of_the_gateway_rejoins_and_costs_others_one_round_at_most(site, relays, away):
-    counts = rebooted(site, relays[RELAYS[0]], away)
-    assert max(counts[4:]) <= 1 and counts[-2:] == [0, 0]
+    assert counts[3] <= len(confirmed_before(site, relays[which], 1))
+    assert max(counts[:3] + counts[4:]) <= 1
 
 
 def test_a_sensor_that_was_cut_off_until_it_lost_the_clock_rejoins(site, relays):

@@ -10,10 +10,16 @@ from harness.mesh.trunks import SENSORS, cut, installed, long_strip, named, no_n
 from harness.scenes import event, played, power
 from harness.sites import random_site
 from oddspan.mesh.collect.backups import THRIFTY_SWEEPS, Backups
+from oddspan.mesh.collect.cargo import Cargo, encode
+from oddspan.mesh.collect.child import Child
 from oddspan.mesh.collect.fallback import Sweeper
+from oddspan.mesh.collect.parent import Parent
+from oddspan.mesh.mac import frames
 from oddspan.mesh.mac.hopping import retry_frequency
+from oddspan.mesh.mac.link import Link, Message
 from oddspan.mesh.sensor import Sensor
 from oddspan.mesh.timetable import CALM_SWEEPS, Timetable
+from oddspan.site.survey import Extent
 
 
 def leaves(routes):
@@ -44,6 +50,35 @@ def test_a_parent_drops_the_copy_of_a_child_that_only_missed_its_confirmation(tm
     deaf = [event(site, 5, at, "one_way_loss", parent, child, loss) for at, loss in ((0, 1), (end_s, 0))]
     assert played(site, *deaf).decisions[5].status == "complete"
     assert [sender for number, sender, sensors in hops if number == 5 and child in sensors] == [child]
+
+
+def unpacked(link, cargo, sender, values):
+    """By sensor 1, which has passed on its own value with that of its child 2."""
+    parent, child = Parent(link, 1), Child(link, 1)
+    parent._round = child._round = link.round
+    parent._received, child._first = {2: {2: 20}}, {1: 10, 2: 20}
+    message = Message(sender, frames.CARGO, encode(Cargo(values, {}, []), sender, 1, link.round))
+    Backups(link, 1, parent, lambda: None)._unpack([message], cargo, child)
+    return cargo.values
+
+
+@pytest.fixture
+def link():
+    return Link(1, Timetable.of(3000, Extent(5, 8, 12, 4)))
+
+
+def test_a_value_that_comes_back_from_aside_is_not_dropped_as_a_copy(link):
+    assert unpacked(link, Cargo({}, {}, []), 2, {2: 20}) == {}
+    assert unpacked(link, Cargo({}, {}, []), 4, {2: 20}) == {2: 20}
+
+
+def test_a_load_that_has_come_round_is_not_sent_as_a_repeat(link):
+    """Its receiver has had the first try, and would drop another."""
+    body = encode(cargo := Cargo({7: 70}, {}, []), 1, 1, link.round)
+    first = link.number(3, body)
+    assert link.number(3, body) == first
+    unpacked(link, cargo, 4, {7: 70})
+    assert link.number(3, body) != first
 
 
 def test_two_families_that_collide_in_a_first_try_seldom_do_so_in_each():

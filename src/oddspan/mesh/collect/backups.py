@@ -5,7 +5,7 @@ way. Senders that seldom need a cell share it. Most sensors can afford all sweep
 *thrifty*: they listen in all only while they lack values that they have just had, or in a cell that has
 lately brought cargo.
 
-A copy ends where it meets the way that its values took.
+A copy ends where it comes up from a child into the way that its values took.
 """
 
 from collections.abc import Callable, Container, Sequence
@@ -127,10 +127,16 @@ class Backups:
         for sender, _, body in (each for each in messages if each.kind == frames.CARGO):
             with suppress(DecodeError):
                 load = cargoes.decode(body, sender, self._kinds, self._link.round)
-                if self._parent.has_heard(sender) and sender in (key // self._kinds for key in load.values):
+                is_child, sensors = (
+                    self._parent.has_heard(sender),
+                    {key // self._kinds for key in load.values},
+                )
+                if is_child and sender in sensors:
                     self._parent.note_copy()
-                # What it has passed on went with its own value. Without that, this is not the same come back.
-                if all(key // self._kinds != self._link.node for key in load.values):
+                # What it has passed on can come back from aside, and a full cell may have split that.
+                if is_child and self._link.node not in sensors:
                     had = child.sent_first
                     load.values = {key: each for key, each in load.values.items() if key not in had}
+                if not cargo.values.keys().isdisjoint(load.values):  # An unacknowledged try has come round.
+                    self._link.renumber()
                 cargo.add(load)

@@ -291,6 +291,10 @@ class Link:
         self._serials[to] = serial, digest
         return serial
 
+    def renumber(self) -> None:
+        """No further message is another try at an earlier one. Its receiver may have passed that on."""
+        self._serials = {to: (serial, b"") for to, (serial, _) in self._serials.items()}
+
     def prepare(
         self, to: int, kind: int, body: bytes, slots: Sequence[int], tries: int = 1 + _STAY_SLOTS
     ) -> Outgoing:
