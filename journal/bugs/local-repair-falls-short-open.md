@@ -11,4 +11,6 @@
 | A summary longer than a relay's memory | With 6,000 sensors, 40 channels and a query that lists nearly all, each of three rounds covered 4,031. One relay was seen to refuse a fragment for want of room. With one channel, 3,000 lost nothing | Relays passed on unmerged whatever was over 2,400 bytes. The many parts then left the trunk and ran out of time: four rounds covered 375 to 4,269 |
 
 **Tests.** `test_a_dead_zone_that_moves_costs_only_the_sensors_in_it`, `test_a_wrong_survey_costs_no_round_after_the_census_one_sensor_in_a_hundred`,
-`test_a_dead_relay_costs_only_its_own_reading`, `test_dead_hubs_cost_only_their_own_readings_from_two_rounds_on` and `test_a_query_that_lists_most_of_a_large_mesh_costs_no_reading`.
+`test_dead_hubs_cost_only_their_own_readings_from_two_rounds_on` and `test_a_query_that_lists_most_of_a_large_mesh_costs_no_reading`.
+
+The relay that dies after it has confirmed is now a stated limit, and its test computes whom that may cost. [Backups by the shortest ways](../backups-by-shortest-ways.md) helped with the wrong survey, but cost too much charge.
