@@ -11,15 +11,19 @@ from oddspan.mesh.states import CONFIRMING
 SENSORS = 600
 
 
-@pytest.mark.parametrize("seed", range(3))
+AWAKE = known_issue("a few sensors whose parent rests go on until one's old complaint is still about")
+
+
+@pytest.mark.parametrize("seed", cases([0, 1, 2, 10], AWAKE, 10))
 def test_reboots_and_their_invites_do_not_wake_a_mesh_that_has_no_gateway(tmp_path, firmware, seed):
     site, rng = site_with_hubs(tmp_path, SENSORS, 75), np.random.default_rng(seed)
     events = power(site, [SENSORS], 30, 9, "off")
     for number, node in enumerate(rng.choice(SENSORS, 40, replace=False).tolist(), 30):
         events += power(site, [node], number, 5, "off") + power(site, [node], number + 1, 5, "on")
     air_bytes = [row.air_bytes for row in played(site, *events, seed=seed).radio]
-    assert not [node for node in range(SENSORS) if firmware[node].standing.state in CONFIRMING]
-    assert max(air_bytes[70:]) < air_bytes[29] / 10
+    with symptom():
+        assert not [node for node in range(SENSORS) if firmware[node].standing.state in CONFIRMING]
+        assert max(air_bytes[70:]) < air_bytes[29] / 10
 
 
 OUT_OF_STEP = known_issue("a sensor that has bypassed its parent takes no time from it, and loses step")
