@@ -35,7 +35,7 @@ On `hot` the bytes alone are over 1,200, which is 400 over a day. Under fades th
 
 ## Waiting fades out: lost
 A fade of 3 s is half over when a message meets it, and a detour takes about as long. The round has 10 s to spare. So senders backed off, receivers listened on every third beat,
-escorts had 8 watches in place of 25, and a final call without news woke nobody. [The patch](patches/waiting-fades-out.patch) also holds the first three rules below.
+escorts had 8 watches in place of 25, and a final call without news woke nobody. [The patch](patches/waiting-fades-out.patch), for 6c0bca74, also holds three of the rules that were kept.
 
 | | before | waiting out |
 |---|---|---|
@@ -55,7 +55,7 @@ With three, a quick escort paid 269 in place of 440, and heavy rain lost no more
 A hop of the trunk dies about every 45 rounds. During its mend the old and the new parent each await the child in vain for three rounds, at 1,200 µC a round for every node above.
 [The patch](patches/moving-children.patch) names such children in the role, and awaits them for five beats unless they reported there last. On a strip that ended all five waits of 570 slots.
 
-It was scored together with the keen escorts.
+It was scored together with the keen escorts, whose patch holds all that was scored, for 8dd620c0.
 
 | | before | with both |
 |---|---|---|
@@ -77,6 +77,9 @@ The scored form had no guard against that, and the patch has one that was not sc
 | **While the gateway awaits the fallback's last sweeps, the trunk awaits its call on slow beats,** and on all of them again after that | The same runs: waiting for calls fell from 185 to 95. Slow beats without that end raised it to 270, as the call then fell further behind at each hop |
 
 With the first, third and fourth, and with slow beats for reports, scored `hot` went from .9948, 17.1%, 1,411, 4 to .9973, 17.3%, 1,379, 2, and `traffic` gave .9998, 13.8%, 1,193, 0.
+
+The four rules as they are were scored together with the better census, which has a part in these figures. `hot` gave .9996, 16.2%, 1,395, 0, and `storms-2` .9875, 16.3%, 1,705, 2.
+So they mend `hot`'s lost verdicts as far as one run can show, and any gain in life is within the noise.
 
 ## What is left
 - Detours that skip a dead aggregator often lie on poor links. In the quick run 12 of 28 deaths between two passes cost the whole branch that round's readings. By arithmetic such a death comes about once a day.
