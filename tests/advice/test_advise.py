@@ -10,6 +10,7 @@ import pytest
 
 from harness.sites import random_mesh, random_readings, random_site, write_site
 from harness.two_sides import HANGERS, add_fed_channel
+from oddspan.advice import remedies, trial
 from oddspan.advice.gaps import bridge
 from oddspan.advice.lives import ERROR
 from oddspan.advice.remedies import Adviser
@@ -57,20 +58,27 @@ def drawn_site(folder, seed):
 
 
 @pytest.mark.parametrize("seed", range(6))
-def test_each_proposals_tables_load_as_the_layout_that_it_describes(tmp_path, capsys, seed):
+def test_each_proposals_tables_load_as_the_layout_that_it_describes(tmp_path, capsys, monkeypatch, seed):
+    monkeypatch.setattr(trial, "_READINGS", 1)
+    monkeypatch.setattr(remedies, "MOST_RADIOS", 4)
     site = drawn_site(tmp_path / "my site", seed)
     before = {path: path.read_bytes() for path in site.folder.iterdir()}
     advise(site.folder, out=tmp_path / "advice")
-    proposals, trials = list(taken(capsys.readouterr().out, tmp_path)), trials_of(bridge(site)[0])
+    proposals = list(taken(capsys.readouterr().out, tmp_path))
     assert before == {path: path.read_bytes() for path in site.folder.iterdir()}
     assert proposals and ("gaps" in [kind for kind, *_ in proposals]) == (site.home < 0).any()
-    for _, life, mended in proposals:
+    for kind, life, mended in proposals:
         assert mended.check() is not None and (mended.home >= 0).all()
         assert mended.names[: site.sensors] == site.names[: site.sensors]
-        lives = Adviser(bridge(site)[0], trials, print).judged(mended).lives
+        tried = bridge(site)[0] if kind in ("power", "relays") else mended
+        lives = Adviser(tried, trials_of(tried), print).judged(mended).lives
         assert life_words(lives.charges_uc().max(), site) == life
         for path, content in before.items():
             assert (mended.folder / path.name).read_bytes().count(b"kept, as") == content.count(b"kept, as")
+            old, new = (
+                each.split(b"\n")[0].strip() for each in (content, (mended.folder / path.name).read_bytes())
+            )
+            assert new.replace(b";", b",").startswith(old.replace(b";", b","))
     picture = ElementTree.parse(tmp_path / "advice/layout.svg").getroot()
     assert len(picture.findall("{http://www.w3.org/2000/svg}g")) == 1 + len(proposals)
 
@@ -94,14 +102,26 @@ def test_a_gateway_or_power_lengthens_the_metered_life_as_advised(tmp_path, caps
         assert metered_years(mended) > max(3, predicted * (1 - ERROR)) > before
 
 
+def test_a_gateway_beyond_a_gap_takes_the_place_of_its_relays(tmp_path, capsys):
+    places = [(x, 0, 0) for x in (*range(0, 40, 10), *range(150, 230, 2), 0)]
+    site = write_site(tmp_path / "site", random_readings(44, 3), [], positions=places, capacity_mah=600)
+    (site.folder / "links.csv").unlink()
+    with (site.folder / "site.toml").open("a") as file:
+        file.write("[radio]\nrange_m = 50\nloss = 0.05\n")
+    advise(site.folder, out=tmp_path / "advice")
+    layouts = {kind: mended for kind, _, mended in taken(capsys.readouterr().out, tmp_path)}
+    assert layouts["gaps"].relays and not layouts["gateways"].relays
+    assert not layouts["gateways"].stranded.any()
+
+
 def test_dear_sampling_is_left_to_larger_batteries(tmp_path, capsys):
     channels = {"tilt": {"k": 2, "threshold": 9, "sample_uc": 3000}}
     advise(random_site(tmp_path / "site", "star", 20, channels=channels).folder, out=tmp_path / "advice")
     said = capsys.readouterr().out
-    assert said.count("no gain") == 3 and "None of these" in said
+    assert said.count("no gain") == 3 and "None is yet" in said
     mah = int(re.search(r"capacity_mah = (\d+)", said)[1])
-    (trial,) = trials_of(random_site(tmp_path / "more", "star", 20, channels=channels, capacity_mah=mah))
-    assert 3.75 <= trial.lives.years < 3.9
+    (tried,) = trials_of(random_site(tmp_path / "more", "star", 20, channels=channels, capacity_mah=mah))
+    assert 3.75 <= tried.lives.years < 3.9
 
 
 def test_fed_sensors_need_no_path_and_lend_none(tmp_path, capsys):

@@ -10,7 +10,7 @@ from oddspan.mesh.planner.graph import Floats, Ints
 from oddspan.protocol.life import years_of
 from oddspan.site.model import Site
 
-TROUBLE: Final = 1.6
+TROUBLE: Final = 1.5
 """A wrong survey, bad frequencies, rain, reboots and deaths are assumed to multiply the radio's charge by
 this. No file of a planned site can tell. journal/site-trials.md has the simulated days behind it."""
 ERROR: Final = 0.25

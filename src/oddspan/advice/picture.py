@@ -7,6 +7,7 @@ import jinja2
 import numpy as np
 
 from oddspan.advice.changes import added
+from oddspan.advice.lives import ERROR
 from oddspan.advice.remedies import Remedy
 from oddspan.site.model import Site
 
@@ -14,13 +15,15 @@ _WIDTH: Final = 1000
 _HEIGHTS: Final = 130, 420
 """The least and the most. Between them both axes have one scale."""
 _COLOURS: Final = "#b2182b", "#f08c2e", "#7fb3d5", "#cfd8dc"
-_STEPS: Final = np.array([1.1, 1.5, 2.25])
-"""The colours change at these multiples of the shortest life of any layout."""
+_STEPS: Final = np.array([1, 1 + ERROR, 2])
+"""The colours change at these multiples of the goal."""
+_NEAR_WORST: Final = 1.1
+"""A goal that all layouts meet gives way to this multiple of the shortest life, which shows the worst off."""
 _MOST_DOTS: Final = 6000
 """In a panel. Of more sensors, the worst-off half of this is drawn, and a sample of the rest."""
 
 
-def picture(site: Site, layouts: Mapping[str, Remedy]) -> str:
+def picture(site: Site, layouts: Mapping[str, Remedy], goal_years: float) -> str:
     """`layouts` are by their titles. They are seen along the axis in which the site is smallest."""
     places = np.vstack([each.site.positions(np.arange(len(each.site.names))) for each in layouts.values()])
     axes = np.argsort(-np.ptp(places, axis=0), kind="stable")[:2]
@@ -28,7 +31,8 @@ def picture(site: Site, layouts: Mapping[str, Remedy]) -> str:
     span = (high - low).clip(1)
     height = float(np.clip(_WIDTH * span[1] / span[0], *_HEIGHTS))
     width = min(_WIDTH, height * span[0] / span[1])
-    steps, panels = _STEPS * min(each.lives.years for each in layouts.values()), []
+    shortest_years = min(each.lives.years for each in layouts.values())
+    steps, panels = _STEPS * max(goal_years, _NEAR_WORST * shortest_years), []
     for title, (own, lives) in layouts.items():
         shown = (own.positions(np.arange(len(own.names)))[:, axes] - low) / span * (width, -height)
         at = (shown + np.array([0, height])).round(1).tolist()

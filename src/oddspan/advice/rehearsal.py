@@ -34,7 +34,7 @@ _LISTED_WEIGHT: Final = 0.2
 _LEAST_SCALE: Final = 0.1
 _FORESTS: Final = 4
 """In each shift. The cheapest ways crowd through a few fresh sensors, which the planner's search avoids."""
-_AIR_PRICE: Final = 0.15
+_AIR_PRICE: Final = 0.05
 """Added to every price, which keeps ways short where nobody is worn. With this much, hubs get about as
 many children as the planner gives them."""
 _MOST_TRIES: Final = 4

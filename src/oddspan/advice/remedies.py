@@ -11,9 +11,10 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from oddspan.advice.changes import links_of, with_power, with_twin
+from oddspan.advice.gaps import bridge
 from oddspan.advice.lives import Lives, lives_of, together
 from oddspan.advice.rehearsal import graph_of, rehearse
-from oddspan.advice.trial import MeshTrial
+from oddspan.advice.trial import MeshTrial, trials_of
 from oddspan.site.links import hop_bytes, search
 from oddspan.site.model import Site
 from oddspan.site.tables import TableSite
@@ -28,6 +29,8 @@ _TRIED_PLACES: Final = 3
 """Of so many places for a gateway, the few that shorten the ways most get a prediction."""
 _WORST: Final = 10
 """Places are compared by the mean charge of so many. The very worst may lie on the mesh's other arm."""
+_CONFIRMED_SENSORS: Final = 2000
+"""Up to so many, a layout with more gateways gets a trial of its own. Shorter trunks can change the tariff."""
 _NEARLY: Final = 0.95
 """A life of this part of another is as good."""
 
@@ -54,22 +57,44 @@ class Adviser:
             meshes.append(self._known[key])
         return Remedy(site, together(site, meshes))
 
-    def remedies(self, start: Remedy, aim_years: float) -> dict[str, Remedy | None]:
-        """By kind; None for one that gains nothing. If none reaches the aim alone, two are put together."""
-        ladders = {"gateways": self._gateways, "power": self._power, "relays": self._relays}
-        found = {kind: _chosen(start, ladder(start), aim_years) for kind, ladder in ladders.items()}
-        best = max(each.lives.years for each in (start, *found.values()) if each)
-        first = found["gateways"] if best < aim_years else None
-        if first and (both := _chosen(first, self._power(first), aim_years)):
-            found["both"] = both
-        return found
+    def remedies(self, bare: TableSite, start: Remedy, aim_years: float) -> dict[str, Remedy | None]:
+        """By kind; None for one that gains nothing. If none reaches the aim alone, two are put together.
 
-    def _gateways(self, now: Remedy) -> Iterator[Remedy]:
+        `start` is `bare` with its gaps bridged.
+        """
+        found: dict[str, Remedy | None] = {}
+        gateways, beside_gateways = self._confirmed(start, self._gateways(bare, start), aim_years)
+        for kind, ladder in ("power", self._power), ("relays", self._relays):
+            found[kind] = _chosen(start, ladder(start), aim_years)
+        if gateways and all(each.lives.years < aim_years for each in (gateways, *found.values()) if each):
+            found["both"] = self._confirmed(gateways, beside_gateways._power(gateways), aim_years)[0]
+        return {"gateways": gateways, **found}
+
+    def _confirmed(
+        self, start: Remedy, ladder: Iterator[Remedy], aim_years: float
+    ) -> tuple[Remedy | None, "Adviser"]:
+        """The chosen rung, and who can best judge further changes to it."""
+        rung = _chosen(start, ladder, aim_years)
+        if not rung or rung.site.sensors > _CONFIRMED_SENSORS:
+            return rung, self
+        adviser = Adviser(rung.site, trials_of(rung.site, self._on_step), self._on_step)
+        rung = adviser.judged(rung.site)
+        return rung if rung.lives.years > start.lives.years else None, adviser
+
+    def _gateways(self, bare: TableSite, now: Remedy) -> Iterator[Remedy]:
+        """Gaps are bridged afterwards, as a gateway beyond one makes its relays needless."""
         for count in range(1, MOST_GATEWAYS + 1):
             self._on_step(f"Trying gateways: {count} of at most {MOST_GATEWAYS}")
-            places = islice(_places(now.site, now.lives.worst()[0]), _TRIED_PLACES)
-            tried = (self.judged(with_twin(now.site, sensor, is_gateway=True)) for sensor in places)
-            yield (now := min(tried, key=lambda each: np.sort(each.lives.charges_uc())[-_WORST:].mean()))
+            places = (
+                n
+                for n in _places(now.site, now.lives.worst()[0])
+                if n < bare.sensors and len(bare.links([n]).a)
+            )
+            layouts = [with_twin(bare, sensor, is_gateway=True) for sensor in islice(places, _TRIED_PLACES)]
+            if not (tried := [(self.judged(bridge(each)[0]), each) for each in layouts]):
+                return
+            now, bare = min(tried, key=lambda each: np.sort(each[0].lives.charges_uc())[-_WORST:].mean())
+            yield now
 
     def _power(self, now: Remedy) -> Iterator[Remedy]:
         for count in range(self._batch, MOST_RADIOS + 1, self._batch):

@@ -147,7 +147,7 @@ def advise(
     joined, gaps = bridge(site)
     for gap in gaps:
         print(f"Gap of {gap.metres:,.0f} m between {gap.near} and {gap.far}.", end=" ")
-        print(f"Sensors beyond it: {gap.sensors:,}. All that follows assumes {', '.join(gap.radios)} there.")
+        print(f"Sensors beyond it: {gap.sensors:,}. The prediction assumes {', '.join(gap.radios)} there.")
     if joined.stranded.any():
         print(f"Still without a path, until you ask again: {some(joined.names, joined.stranded)}")
     if not (trials := _tried(joined)):
@@ -161,9 +161,9 @@ def advise(
         layouts = {f"As it is: {cut_off if gaps else _life(now.lives)}": now}
         if gaps:
             layouts[_propose(site, start, "Bridge the gaps", out / "gaps")] = start
-        remedies = adviser.remedies(start, aim := years * (1 + ERROR))
+        remedies = adviser.remedies(site, start, aim := years * (1 + ERROR))
     for kind, remedy in sorted(remedies.items(), key=lambda each: -each[1].lives.years if each[1] else 0):
-        title = _KINDS.get(kind, "Gateways and mains power") + ", with the gaps bridged" * bool(gaps)
+        title = _KINDS.get(kind, "Gateways and mains power") + ", and no gap left" * bool(gaps)
         if remedy:
             layouts[_propose(site, remedy, title, out / kind, f"from {_life(start.lives)} to ")] = remedy
         else:
@@ -173,10 +173,12 @@ def advise(
     if start.lives.years >= aim:
         print(f"Yours is{', once the gaps are bridged' * bool(gaps)}.")
     else:
-        print("Take one of these, not several." if best >= aim else "None of these is.")
+        print(
+            "Take one of these, not several." if best >= aim else "None is yet: take the best, and ask again."
+        )
         mah = site.battery.capacity_mah * aim / start.lives.years
         print(f"Larger batteries throughout would also do: capacity_mah = {_rounded_up(mah)}.")
-    (out / "layout.svg").write_text(picture(site, layouts), encoding="utf-8")
+    (out / "layout.svg").write_text(picture(site, layouts, years), encoding="utf-8")
     print(f"Picture: {out / 'layout.svg'}")
 
 

@@ -55,7 +55,9 @@ def write_over(site: Site, table: Table, columns: Columns, path: Path) -> None:
     # A place in the table, or the heading of a new column. The order stays, as it tells units from records.
     places: list[int | str] = [*range(len(table.header))]
     end = max(at for at, heading in enumerate(table.headings) if heading in columns) + 1
-    places[end:end] = [name for name in columns if not table.has(name)]
+    new = [name for name in columns if not table.has(name)]
+    places[end:end] = [name for name in new if name != BATTERY]
+    places += [name for name in new if name == BATTERY]  # Rows that are added by hand may then leave it out.
     headings = [table.headings[at] if isinstance(at, int) else at for at in places]
 
     def widened(row: Sequence[str], own: dict[str, str]) -> list[str]:
