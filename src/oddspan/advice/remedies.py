@@ -30,7 +30,7 @@ _TRIED_PLACES: Final = 3
 _WORST: Final = 10
 """Places are compared by the mean charge of so many. The very worst may lie on the mesh's other arm."""
 _CONFIRMED_SENSORS: Final = 2000
-"""Up to so many, a layout with more gateways gets a trial of its own. Shorter trunks can change the tariff."""
+"""Up to so many, a layout with more gateways gets a trial of its own. Short trunks change the tariff."""
 _NEARLY: Final = 0.95
 """A life of this part of another is as good."""
 

@@ -146,13 +146,13 @@ def _trial(
     if punctual:
         mesh.drift_ppm = DRIFT_PPM
     result, gateway = _played(mesh, first, warmup, on_round, None if from_start else settled)
+    coverage = _coverage(mesh, result.decisions[warmup:])
     if not site.burst_slots and Traffic(breaks=_DEAR_BREAKS * gateway.collector.traffic.breaks).fading:
         result, gateway = _played(mesh, first, warmup, on_round, Traffic(breaks=1))
+        coverage = min(coverage, _coverage(mesh, result.decisions[warmup:]))
     graph, routes = graph_of(mesh, 0), read_flash(gateway.flash(), GatewayFlash).current.routes
     tariff = tariff_of(graph, routes, result.meters.radio_uc / result.meters.rounds)
     decisions, radio = result.decisions[warmup:], result.radio[warmup:]
-    exact = [each for each in decisions if each.status in ("complete", "partial")]
-    heard = sum(mesh.sensors - sum(stop - start for start, stop in each.unreached) for each in exact)
     listed = sum(max(len(said.threshold), len(said.top)) for each in decisions for said in each.channels)
     # Raw collection is of the covered sensors, if there are any.
     raw_bytes = np.mean([each.raw_bytes for each in radio]) or mesh.raw_bytes(np.arange(mesh.sensors)).sum()
@@ -164,9 +164,15 @@ def _trial(
         lives_of(site, site.members(row), rehearse(graph, tariff)),
         float(np.mean([each.air_bytes for each in radio]) / raw_bytes),
         float(raw_bytes),
-        heard / len(decisions) / mesh.sensors,
+        coverage,
         listed / len(decisions),
     )
+
+
+def _coverage(mesh: Site, decisions: list[Decision]) -> float:
+    exact = [each for each in decisions if each.status in ("complete", "partial")]
+    heard = sum(mesh.sensors - sum(stop - start for start, stop in each.unreached) for each in exact)
+    return heard / len(decisions) / mesh.sensors
 
 
 def _played(
