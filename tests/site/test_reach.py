@@ -36,7 +36,7 @@ def test_check_describes_a_mesh_that_has_no_readings_yet(site_with, clean, capsy
     sites.check(folder)
     said = capsys.readouterr().out
     assert "no readings yet" in said
-    assert said.count("Note") == said.count("Note: the radios will send over 20%") == 1  # Of so few sensors.
+    assert "Note" not in said and said.count("Over 20% is usual in a shallow") == 1  # Of so few sensors.
     assert "hops to a gateway: at most 3, on average 1.8" in said and "only one path: 2 (007, V4)" in said
     with pytest.raises(UserError, match="has no readings"):
         load_site(folder)
