@@ -63,9 +63,9 @@ def power(site, nodes, number, second, state):
     return [event(site, number, second, f"{kind}_{state}", node) for node, kind in kinds]
 
 
-def wrong_survey(site):
+def wrong_survey(site, seed=0):
     """Half of the links have a bad band. A tenth are dead, and nearly as many are poor or one-way."""
-    rng, events, links = np.random.default_rng(0), [], site.links(np.arange(site.sensors))
+    rng, events, links = np.random.default_rng(seed), [], site.links(np.arange(site.sensors))
     for a, b in zip(links.a.tolist(), links.b.tolist(), strict=True):
         if rng.random() < 0.5:
             band = tuple(((rng.integers(16) + np.arange(rng.integers(1, 7))) % 16).tolist())

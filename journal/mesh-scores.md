@@ -237,3 +237,5 @@ On whole days the rations and steeper prices did lengthen life on `traffic`, at 
 | `traffic`, 5101 | 0.99995, 14.6%, 6.4, 1,072, 1,010 | 0.9998, 15.1%, 6.7, 1,020, 916 | 0.9994, 15.6%, 7.2, 949, 852 |
 | `traffic`, 5102 | | 0.9998, 13.2%, 7.1, 963, 874 | 0.9996, 13.7%, 7.7, 886, 810 |
 | `field`, 5101 | | 0.9983, 11.4%, 7.65, 896, 673 | 0.9975, 11.3%, 7.3, 933, 687 |
+
+With bounded prices and no side aggregators, at 6c0bca74, the day of `traffic` 5101 gave 0.99985, 14.9%, 7.4, 925 and 840.

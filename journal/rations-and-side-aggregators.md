@@ -112,6 +112,8 @@ The table is on paper, with a recorded census of `steel-fades` 5101 and the site
 I chose the straight line, from 1.5 e-folds. It is one rule for any weather, and on paper a bound at two cost a day of `traffic` nothing: 636 against 641. Dearer risks alone do little, as an exponential soon outgrows them.
 Under fades a second try is no better than the first, so a link's risk there goes by its loss, and not by the cube of that.
 
+The rule as it stands does cost a calm day something, as hops and poor seats are dearer too. With those as they were and a bound at 2.5, two draws on paper gave 13 µC less, and half as many values at risk again.
+
 Helpers and escorts had been given the steep prices too, though their costs were tuned for the gentle ones. They now get those.
 
 **Side aggregators rested on a wrong cost.** The planner charges an aggregator 2 µC for each member, as if it passed the values on. The ledger shows about a quarter of that, and most of its cells' charge goes by its children.
@@ -125,6 +127,8 @@ These are short runs of seed 5101. Each row adds to those above it, and a cell i
 | Bounded prices, fades by their share, and dearer hops | 0.9994, 19.6%, 2,165 | 0.9995, 20.5%, 2,537 | 0.975, 22.0%, 2,024 | 0.99981, 14.6%, 1,158 |
 | No side aggregators | | | 0.979, 21.4%, 1,887 | 0.99981, 14.3%, 1,157 |
 | Gentle helpers and escorts, and poor seats two to three times dearer | 0.9998, 19.4%, 2,052 | 0.9982, 22.2%, 2,524 | | |
+
+One whole day of `traffic` with all of these gave 0.99985, 14.9% and 7.4 years, against 0.9994, 15.6% and 7.2. So the played day does not show the cost that paper does.
 
 The last run of `rough` is worse than the one above it. It lost an arm twice, in rounds 46 and 63, which is all of the difference in coverage. One more delivery fell in its scored rounds, which is about half of that in bytes.
 `storms` stays under the 0.985 that it had before the rations. It loses twice as much in spells of 50% loss, and I did not trace that.

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from harness.known import known_issue, symptom
+from harness.known import cases, known_issue, symptom
 from harness.mesh.radio_cost import THREE_YEARS_UC, bridge, coverage, share_of_raw
 from harness.mesh.revisions import revised, touched
 from harness.scenes import played, power, routes_of, unreached, wrong_survey
@@ -62,15 +62,20 @@ def test_forty_channels_lose_no_reading_through_a_change_of_tree(tmp_path):
     assert coverage(site, played(site).decisions[2:]) >= 0.99
 
 
-@known_issue("the installed schedule follows a wrong survey until the first measured one starts")
-def test_no_round_after_the_first_lacks_one_sensor_in_a_hundred_on_a_wrong_survey(tmp_path):
+WRONG_SURVEY = known_issue(
+    "the installed schedule follows a wrong survey until the first measured one starts"
+)
+
+
+@pytest.mark.parametrize("seed", cases(range(2), WRONG_SURVEY, 1))
+def test_no_round_after_the_first_lacks_one_sensor_in_a_hundred_on_a_wrong_survey(tmp_path, seed):
     site = bridge(tmp_path, 6000, 22)
-    decisions = played(site, *wrong_survey(site), rounds=4).decisions
+    decisions = played(site, *wrong_survey(site, seed), rounds=4).decisions
     with symptom():
         assert max(len(unreached(each)) for each in decisions[1:]) <= site.sensors // 100
 
 
-@known_issue("the installed schedule follows a wrong survey until the first measured one starts")
+@WRONG_SURVEY
 def test_relays_that_die_on_a_wrong_survey_cost_only_their_own_readings(tmp_path):
     site = bridge(tmp_path, 2000, 22)
     relays, events = sorted(routes_of(site)[site.sensors].children)[:6], wrong_survey(site)
