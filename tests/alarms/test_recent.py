@@ -22,7 +22,7 @@ def test_a_station_whose_alarms_are_behind_pages_verdicts_under_a_borrowed_revis
     assert [each.change.alarm for each in told] == ["outlier-2-2", "outlier-4-5"]
 
 
-def test_it_pages_a_saved_fed_round_while_the_mesh_is_down(tmp_path):
+def test_a_station_whose_alarms_are_behind_pages_a_saved_fed_round_while_the_mesh_is_down(tmp_path):
     log = Log(site := two_sided(tmp_path))
     backend = FakeBackend(log)
     recent = RecentAlarms(backend, AlarmViews(site, Times(backend, lambda: 1), backend.history))

@@ -15,6 +15,7 @@ import numpy as np
 import polars as pl
 import pytest
 
+from harness.fed_records import DOCTORED_FED, FedRun, fed_truth
 from harness.promises import limits, reviser
 from harness.promises.alarms import episodes, groundless_pages
 from harness.promises.check import PROMISES, judge
@@ -866,8 +867,16 @@ def test_a_limits_alarm_rises_for_just_the_sensors_that_are_due(truth, rises, is
     assert any(limits.breaches(history, truth, limits.episodes(history, truth))) != is_sound
 
 
+@pytest.mark.parametrize("case", DOCTORED_FED)
+def test_a_fed_sides_record_passes_and_a_doctored_one_breaks_just_its_promise(tmp_path, case):
+    (promise, doctor), run = DOCTORED_FED[case], FedRun(fed_truth(tmp_path))
+    assert not run.broken()
+    doctor(run)
+    assert run.broken() == {promise}
+
+
 def test_every_promise_has_a_doctored_record():
-    assert {promise for promise, _ in DOCTORED.values()} == set(PROMISES)
+    assert {promise for promise, _ in (DOCTORED | DOCTORED_FED).values()} == set(PROMISES)
 
 
 @pytest.mark.parametrize("k", [1, 3, 10])

@@ -21,9 +21,10 @@ _LASTING: Final = {
 
 def without_plans(flash: bytes) -> bytes:
     """A sensor's. Its host may play rounds again, and a gateway would name other plans after them."""
-    if not flash:  # It has no path to a gateway, or is fed.
+    try:
+        fields = msgspec.msgpack.decode(flash, type=list[Raw])
+    except msgspec.DecodeError:  # It is empty, as for a sensor without a path, or else its boot judges it.
         return flash
-    fields = msgspec.msgpack.decode(flash, type=list[Raw])
     named = zip(Flash.__struct_fields__, fields, strict=False)
     return msgspec.msgpack.encode([None if name in ("plan", "briefing") else own for name, own in named])
 
