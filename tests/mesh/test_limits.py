@@ -27,7 +27,7 @@ from oddspan.site.load import load_site
 from oddspan.site.survey import Extent
 
 
-def test_but_for_its_probes_every_round_stays_under_a_fifth_of_raw_and_the_run_under_twelve_percent(tmp_path):
+def test_every_round_less_its_probes_stays_under_a_fifth_of_raw_and_the_run_under_twelve_percent(tmp_path):
     """The run takes in the census, and the change of shift."""
     rounds, warmup = 36, 6
     write_generated(tmp_path / "site", Bridge(spans=1, rounds=rounds, seed=3))

@@ -13,7 +13,7 @@ from harness.overloads import Overloads
 from harness.sites import edit_site, write_site
 from harness.web import dashboard
 from harness.web.fake import START, decide, served
-from harness.web.helpers import http, small_site, without
+from harness.web.helpers import answered, http, small_site, without
 from harness.web.reports import act, save_from, stopped
 from oddspan.api.downloads import note_of
 from oddspan.api.models import Download
@@ -253,6 +253,7 @@ def test_no_table_is_wider_than_the_screen(tmp_path, visit, width):
     with served(story.site, tmp_path / "story") as played:
         list(story.play(played))
         played.save(charges=[(3, PARTS)])
+        answered(f"{played.urls[0]}/api/alarms")
         works = {"sensors": ["S1"], "seconds": 3600}
         http.post(f"{played.urls[0]}/api/works", json=works).raise_for_status()
         (path := tmp_path / "report.html").write_text(report(oddspan.Results(played.urls[0])), "utf-8")
