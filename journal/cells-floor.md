@@ -32,6 +32,19 @@ Raw collection takes 230 bytes a sensor here, so 20% is 46.
 
 A mesh of 800 sensors with two gateways has 147 bytes of raw for each. Its own frames take 20.3 points, and could not take under about 17.6.
 
+## A whole day
+With [better knowledge of the links](link-knowledge.md), at dee7898c, one checked day of `shallow` covered 0.99988, took 21.5% of raw and projected 8.2 years. The worst paid 836 µC and the 20 worst 769.
+So it keeps its target of life, and **misses that of bytes.** Short runs take 19.0% and 19.7%, and understate a day.
+
+| points of raw | |
+|---|---|
+| A median round of the first shift | 17.3 |
+| A median round from the eighth hour on, but for the rain | 20.3 |
+| Bursts: about twelve schedules, the rain and a census | about 1.5 over the day |
+
+Trains for the sensors that have died add up to 0.7 by the day's end. I did not take a ledger of the rest of the rise. The likely cause is that worn hubs hand their children to poorer links, which is what buys the life.
+Most of the lost coverage was six rounds, from 1,511 on, which I did not trace.
+
 ## Beacons for children that are not missing
 A parent cannot tell a dead link from a reboot, and sent nine trains for each: 11 KB and 8,600 µC. Dead links are the commoner. In a calm shift parents sent 4.2 trains a round, and the gateway's helpers 0.7.
 

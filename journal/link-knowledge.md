@@ -55,14 +55,16 @@ The next runs have bounded prices in the forest, and all changes of this entry. 
 | `shallow` on seed 5102 | | 0.99991, 19.7%, 1,193 |
 
 `rough` had one round without an exact verdict, which alone is 0.0028. Its run before still had side aggregators in the code, as had that of `steel-fades`, but links that fade grew none.
-Before the last two rows, a complaint got back its old weight against the survey, and probes that are mostly lost overrule it a little sooner. A test had shown that a dead link of the gateway looked too good.
+Before the last two rows, a complaint got back its old weight against the survey, and probes that are mostly lost overrule it a little sooner. A test had shown that a dead link of the gateway looked too good. Under fades that overruling takes back some of the accuracy.
 
 ## What it did to the fault tests
-Every measured schedule was drawn anew, and three tests changed their results.
+Every measured schedule was drawn anew, and these tests changed their results.
 
 - After an aggregator's death, the relays above it waited in a second round on one of seven strips, both before and after. The test's own strip is now that one.
 - The sensor that only one neighbour still hears became an aggregator. That heard its calls, and so never searched for a way: it and ten members stayed out. It now searches once nobody has taken its report in two rounds.
   With two of six neighbours it still loses its own reading in many rounds, as the gateway's mends try its dead links one by one.
+- A neighbour of the gateway with a new battery was left off the first measured trunk on 15 of 30 seeds, against 18 at 2c98d2ff. All its mesh's links lose 5%, but a census shows 1.04 to 1.3 tries.
+  **With the survey's weight held to 200 in place of 16, that happened on none.** It is the next thing to score. The few poor links of such a mesh would then show only by their troubles, unless probes overrule the survey sooner.
 - On a wrong survey, one sensor of 1,200 got no order for a snapshot in 17 rounds, while new routes filled the downlink. That was one seed of eight, against none at 2c98d2ff, and the next change of schedules ended it. I did not find why its order was left out.
 
 ## What did not pay

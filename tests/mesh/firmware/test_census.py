@@ -44,7 +44,10 @@ def test_losses_are_known_better_than_by_a_fixed_trust_in_the_survey(tmp_path, e
     true_loss = expit(logit(graph.surveyed) + errors)
     estimates = measured(graph, true_loss, rng, spell=spell)
     lost = estimates.counts[1] + estimates.counts[1, graph.reverse] / 2
-    rivals = [(weight * graph.surveyed + lost) / (weight + 24) for weight in (0, 3, 6, 12)]
+    overruled = estimates.counts[1] / 16 - 0.2  # Any estimate needs this, to shun a link that works one way.
+    rivals = [
+        np.maximum((weight * graph.surveyed + lost) / (weight + 24), overruled) for weight in (0, 3, 6, 12)
+    ]
     own, *others = (np.mean((each - true_loss) ** 2) for each in (estimates.loss(), *rivals))
     assert own < min(others)
 
