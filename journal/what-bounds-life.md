@@ -79,12 +79,13 @@ A cell is coverage, share of raw, the worst and the 20 worst.
 The last run of `traffic` is worse. It lost an arm in one round, and with it that round's verdict, which is all of the difference in coverage. I did not trace that. Runs without these changes lose an arm now and then too.
 Its 20 worst paid 60 more, which is about the noise. I kept the changes for the day's evidence above.
 
-Three tests of single seeds changed sides. Each was played on further seeds, at 2c98d2ff and at 7c8d1214, which has others' changes too.
+Four tests of single seeds changed sides. Each was played on further seeds, at 2c98d2ff and at 7c8d1214, which has others' changes too.
 
 | test | fails before | after | what was done |
 |---|---|---|---|
 | `…all_but_cut_off_go_to_the_next_gateway`, with 90% loss | 6 of 12 | 4 of 12 | Its seed is marked, and another is added. I took it for the known fault at 85% loss, and did not trace it |
 | `test_no_round_after_the_first…on_a_wrong_survey` | 6 of 6 | 5 of 6 other draws | Its own draw passes, and a second bears the mark |
+| `…with_a_new_battery_takes_the_shifts`, in its first schedule | 7 of 20 | 8 of 20 | Its seed is marked. Another is added for the first case only, as the second fails on that too. The worn neighbours' wear costs 0.1, and a link that a census finds 5% worse costs 0.6 |
 | `test_no_battery_of_a_played_mesh_turns_low_before_its_due_date` | 1 of 6 | 1 of 6 | Nothing, as its seed passes again. The failures were due dates up to three rounds late, in 300 |
 
 ## Redesigns whose arithmetic does not hold
