@@ -32,4 +32,24 @@ The options were weighed by reading the code. Only the last was built, so there 
 ## What was checked
 
 `python -m harness.side_trials` gives both sides damage, overloads, gaps, late verdicts and an operator. It mixes their verdicts in any order, with outages and restarts, and compares each side's events
-with those of a site that has only that side. The promise check's `--fed` holds real processes against the logger's own file.
+with those of a site that has only that side. In 85 seeds, with 5,031 events, no side differed. Of four planted bugs, four seeds found three.
+They missed one in the path where saved findings overrule the judge, which the trials never take.
+
+The promise check's `--fed` holds real processes against the logger's own file. Each of these ran once, in real time, on a busy machine, with 24 fed sensors in rounds of 2 s.
+
+| mesh | scenarios | result |
+|---|---|---|
+| 300 sensors | `one_side membership` | Seven rounds sent over 20% of raw, amid snapshots. No other breach |
+| 6,000, on two hosts | `one_side membership restore` | Six rounds' times were uneven, while the hosts were too slow. One host crashed at its restart, which the checker did not notice |
+| 6,000, on one host | `one_side membership` | No breach, after that crash was mended |
+| 300 | `partitions disks lost_revisions restore` | No breach. The logger has no damage in these, so they judge its rounds and medians, and no alarm of its side |
+
+The host crashed on a fed sensor's empty flash. The driver now stops when a restarted process crashes.
+
+## What went wrong
+
+Nearly every bug was code that took the whole site where it meant one side, or the mesh's last round where it meant the present. `advise` proposed relays for fed sensors, `tune --from` crashed,
+exports were empty before the mesh's first round, and late fed events bore the mesh's time. New code that reads a verdict should take `site.side(verdict.fed)`.
+
+A model that tested as a user found one older bug. A verdict calls a listing certain without counting the slow sensors at rest, and alarms let that overrule the peers. So a damaged LoRaWAN device paged the two that shared its round.
+A verdict's certainty now counts only where no slow sensor of the channel is at rest. To count those as unreached would have made every such round `partial`.

@@ -63,6 +63,7 @@ def test_either_side_alarms_while_the_other_is_down_and_a_new_feed_judges_nothin
     rounds, again = status()["last_saved"], processes.spawn(host["argv"])
     until(lambda: again.poll() is not None or status()["last_saved"] > rounds + 1)
     assert again.poll() is None
+    assert until(lambda: processes.http.get(f"{url}/api/health").json().get("sensors")) == 12
 
 
 def test_a_running_mesh_gains_a_feed_whose_rounds_outlast_the_site_and_then_takes_its_channel(

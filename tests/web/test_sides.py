@@ -113,6 +113,14 @@ def test_a_report_has_a_revision_that_only_the_fed_side_has_reached(cluster):
     assert "1 2027-03-02 08:40:00" in (text := words(cluster)) and "pier raw 70 70" in text
 
 
+def test_a_late_fed_alarms_event_bears_the_time_of_the_fed_sides_last_round(cluster):
+    save(cluster, False, range(2))
+    save(cluster, True, range(20), unreached=[0])
+    save(cluster, True, range(15, 20), DAMAGED, in_turn=False)
+    events = answered(f"{cluster.urls[0]}/api/events")
+    assert [each["time"] for each in events if each["kind"] == "outlier"] == ["2027-03-02T09:08:00Z"]
+
+
 def test_a_report_tells_of_an_alarm_that_a_backlog_raised_after_its_end(cluster):
     save(cluster, False, range(100))
     save(cluster, True, range(10), DAMAGED)
@@ -125,6 +133,7 @@ def test_a_fed_alarms_age_and_latest_reading_go_by_its_own_side_while_the_mesh_i
     page = visit(f"{cluster.urls[0]}/#sensor=S1")
     expect(page.locator("#list")).to_contain_text("Latest 400, distance 200")
     expect(page.locator("#list")).to_contain_text("10 min ago")
+    expect(page.locator("#batteries")).to_contain_text("0 of 9 sensors have reported")
     expect(page.get_by_text("raised in the fed round of 2027-03-02 08:34:00")).to_be_visible()
 
 

@@ -197,10 +197,13 @@ class Panel(Struct, omit_defaults=True):
         )
         step = tracker.take(decision, site, heed, note, latest, excused)
         self.paged |= {str(rise.alarm): rise.alarm.raised for rise in step.raised}
-        if not decision.in_turn:
+        if not decision.fed:
             return self._events_of(step)
-        events = self._events_of(step, decision.time_ms) + self._raise_restored_absences(tracker, decision)
-        return [replace(each, time_ms=decision.time_ms) for each in events]
+        # A late verdict's events bear the time of its own side's last round, as the mesh may be far behind.
+        time_ms = max(decision.time_ms or 0, tracker.chronology.newest_ms or 0)
+        events = self._events_of(step, time_ms)
+        events += self._raise_restored_absences(tracker, decision) if decision.in_turn else []
+        return [replace(each, time_ms=time_ms) for each in events]
 
     def take_drifts(self, check: DriftCheck, site: Site, find: Find) -> list[StoredEvent]:
         """The sensors of one day share an alarm, which is dated by that day's end."""

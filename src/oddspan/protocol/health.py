@@ -61,7 +61,7 @@ class HostHealth(Struct, frozen=True, array_like=True):
 class Gauge:
     """Makes a host's reports. `sensors` are its sensors' numbers; `single_parents` may name others too.
 
-    Where relays take turns, `rings` gives each sensor's.
+    Where relays take turns, `rings` gives each sensor's. So many of the sensors are `fed`, and have no radio.
     """
 
     def __init__(
@@ -71,8 +71,9 @@ class Gauge:
         single_parents: NDArray[np.int64],
         rings: NDArray[np.int64] | None = None,
         shift_rounds: int = 0,
+        fed: int = 0,
     ) -> None:
-        self._host = host
+        self._host, self._fed = host, fed
         self._sensors = sensors
         self._single_parents = np.intersect1d(sensors, single_parents)
         self._air_bytes = 0
@@ -123,7 +124,7 @@ class Gauge:
         return HostHealth(
             host=self._host,
             round=round,
-            sensors=len(self._sensors),
+            sensors=len(self._sensors) - self._fed,
             air_bytes=int(air_bytes),
             raw_bytes=float(raw_bytes),
             air_bytes_total=int(self._air_bytes),

@@ -70,7 +70,8 @@ class Host(ABC):
             return
         self._raw_bytes = share.site.collected_bytes(share.sensors)
         exposed = [single_parents(share.installer.survey(row)) for row in share.installer.homes]
-        gauge = Gauge(self._index, share.sensors, np.concatenate([share.sensors[:0], *exposed]), *share.turns)
+        single, fed = np.concatenate([share.sensors[:0], *exposed]), share.site.is_fed(share.sensors)
+        gauge = Gauge(self._index, share.sensors, single, *share.turns, fed=int(fed.sum()))
         if self._running:
             gauge.take_over(self._gauge)
         self._gauge = gauge

@@ -24,7 +24,7 @@ import { pastPath, showPast, withPast } from "./past.js";
 import { Resource } from "./resource.js";
 import { holds, RELAY, Roster } from "./roster.js";
 import { MARK_NAMES } from "./scene.js";
-import { fedPath, noRound, sceneOf } from "./sides.js";
+import { fedPath, noRound, sceneOf, sideOf } from "./sides.js";
 import { showSnapshots, watchSnapshots } from "./snapshots.js";
 import { HOME, Stations } from "./stations.js";
 import { Stream } from "./stream.js";
@@ -247,7 +247,7 @@ function renderSite(site, chosen, stale) {
   });
   showTimeline(want("the timeline", timelinePath(round ?? saved, saved), saved).value, scene?.view.round);
   mesh.showMissing(stream.newest?.unreached.count + stream.newest?.lost_relays.count > 0);
-  showHealth(want("mesh health", "/api/health", saved).value, site);
+  showHealth(want("mesh health", "/api/health", saved).value, sideOf(site, false));
   return { scene, missing, pending, loaded: Boolean((scene || missing) && alarms) };
 }
 

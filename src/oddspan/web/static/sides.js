@@ -11,7 +11,7 @@ export const noRound = (fed) => ({
 });
 
 /** The site as if it had only the channels of one side. */
-function sideOf(site, fed) {
+export function sideOf(site, fed) {
   if (!site.fed_seconds) return site;
   const channels = site.channels.filter((channel) => channel.fed === fed);
   if (!fed) return { ...site, channels, sensors: site.sensors - site.fed_sensors };
