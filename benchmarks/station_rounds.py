@@ -13,6 +13,8 @@ from itertools import count
 from pathlib import Path
 from statistics import median
 
+import tomlkit
+
 from benchmarks.model_gateway import ModelGateway
 from benchmarks.oracle import Oracle
 from benchmarks.tables import print_table
@@ -58,9 +60,17 @@ def main():
     parser.add_argument("--rounds", type=int, default=20)
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--new-leaders", type=int, nargs="*", default=(), help="take over in these rounds")
+    parser.add_argument("--threshold-factor", type=float, default=1)
+    parser.add_argument("--k", type=int, help="with a large one and low thresholds, outliers are many")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as scratch:
         write_generated(Path(scratch), Bridge(options.spans, seed=options.seed))
+        settings_file = Path(scratch, "site.toml")
+        settings = tomlkit.parse(settings_file.read_text())
+        for channel in settings["channels"].values():
+            channel["threshold"] = max(channel["resolution"], channel["threshold"] * options.threshold_factor)
+            channel["k"] = options.k or channel["k"]
+        settings_file.write_text(tomlkit.dumps(settings))
         site = load_site(scratch)
     settings, oracle, rows = settings_for(site, "detector"), Oracle(site), []
     gateways = [ModelGateway(site, row, settings.first_plan, options.seed) for row in range(site.gateways)]
@@ -78,6 +88,7 @@ def main():
                 "unreached": sum(stop - start for start, stop in decision.unreached),
                 "queries": len(decision.explanation.passes),
                 "asks": asks,
+                "outliers": sum(len(channel.threshold) for channel in decision.channels),
                 "plan, bytes down / up": f"{first.query_bytes} / {first.summary_bytes // site.gateways}",
                 "new plan": "yes" * (gateways[0].plan != held),
                 "decided after, s": round(after_s, 1),

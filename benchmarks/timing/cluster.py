@@ -109,6 +109,7 @@ class Run:
             "a gateway's first Answer, by the radio's clock": [each[0].radio_s for each in counted],
             "its host sends that": self.passed_s(self.hosts, "answered", number),
             "the leader has read it": [each[0].at_s for each in counted],
+            "which took": [each[0].at_s - each[0].radio_s for each in counted],
             "the leader has the Answer that counts": [each[-1].at_s for each in counted],
             "it stops waiting": self.passed_s(leader, "judging", number),
             "it has decided": self.passed_s(leader, "decided", number),

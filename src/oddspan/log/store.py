@@ -155,6 +155,8 @@ class Store(StoreReader):
             db.execute("PRAGMA journal_mode = WAL")
             db.execute("PRAGMA synchronous = FULL")
             db.execute("PRAGMA fullfsync = ON")
+            # A writer needs only each table's last pages, but would keep all that it has written.
+            db.execute("PRAGMA cache_size = -512")
             # Or `remains` would find withdrawn drafts on free pages.
             db.execute("PRAGMA secure_delete = ON")
             db.execute(f"PRAGMA journal_size_limit = {64 << 20}")

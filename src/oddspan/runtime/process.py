@@ -13,7 +13,9 @@ from oddspan.runtime.threads import PooledLoop
 
 log = logging.getLogger(__name__)
 
+_M_MMAP_THRESHOLD: Final = -3
 _M_ARENA_MAX: Final = -8
+_LARGE_BYTES: Final = 256 << 10
 OPEN_FILES: Final = 65_536
 
 
@@ -51,8 +53,17 @@ def raise_open_file_limit() -> None:
 
 def _share_one_heap() -> None:
     """glibc gives each thread a heap of its own, and each stays as large as its largest request made it."""
+    _set_heap_option(_M_ARENA_MAX, 1)
+
+
+def give_back_large_blocks() -> None:
+    """Once one has been freed, glibc puts the next in the heap, where each leaves a hole that it keeps."""
+    _set_heap_option(_M_MMAP_THRESHOLD, _LARGE_BYTES)
+
+
+def _set_heap_option(option: int, value: int) -> None:
     if set_option := getattr(ctypes.CDLL(None), "mallopt", None):
-        set_option(_M_ARENA_MAX, 1)
+        set_option(option, value)
 
 
 async def _supervise(main: Callable[[], Awaitable[None]]) -> None:

@@ -24,7 +24,7 @@ from oddspan.log.messages import ClockSample
 from oddspan.net.config import Address, Cluster, Role
 from oddspan.net.transport import Endpoint, Handler, is_crowded
 from oddspan.runtime.files import exclusive
-from oddspan.runtime.process import run_process, together
+from oddspan.runtime.process import give_back_large_blocks, run_process, together
 from oddspan.runtime.tasks import started
 from oddspan.settings.limits import MAX_ROUND_SECONDS
 from oddspan.site.load import load_site
@@ -52,6 +52,7 @@ COLLECT_S: Final = 3600.0
 def run_station(cluster: Cluster, name: str, folder: Path, listen: Address | None) -> None:
     sys.setswitchinterval(SWITCH_S)
     gc.set_threshold(COLLECT_OBJECTS)
+    give_back_large_blocks()
     run_process(name, lambda: _live(cluster, name, folder, listen))
 
 
