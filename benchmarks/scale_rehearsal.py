@@ -186,12 +186,15 @@ def rehearse(folder, options):
         if options.clients:
             asking = [sys.executable, "-m", "benchmarks.timing.requests", f"http://127.0.0.1:{port + 3}"]
             asking += [plan / "site", "--clients", str(options.clients), "--from-round", "1"]
-            stack.enter_context(subprocess.Popen([*asking, "--seconds", str(30 * (options.rounds - 2))]))
+            playing.append(subprocess.Popen([*asking, "--seconds", str(30 * (options.rounds - 2))]))
+            stack.callback(playing[-1].terminate)
         with multiprocessing.get_context("spawn").Pool(options.workers) as pool:
             shares = [(plan, range(real + first, spans, options.workers)) for first in range(options.workers)]
             pool.starmap(stand_ins, shares)
         for child in playing:
             child.wait()
+        if options.clients and playing[-1].returncode:
+            sys.exit("the clients have failed")
     cluster_times.show(plan, [out])
     scale.check(plan, [out], options.workers)
 

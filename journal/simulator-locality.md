@@ -91,3 +91,15 @@ The modules were compiled, and a profile of a later hour showed no new hot spot.
 A sensor still has about four turns a round: its sample, its confirmation, and as a parent its children's frames and its broadcast. The radio could take the
 usual confirmation by itself and go on into the doze, which should save about 8%. The gateway takes 10 to 13% while it plans and delivers a schedule. The stations and
 the launcher took 0.2 CPU-seconds for each second of wall time, before a run's replicas were made to tick half as often.
+
+## All processes of a run
+
+The aim was 0.7 of the CPU of 2c98d2ff. It is missed: `oddspan run` is no faster. On `traffic` the host takes 82% of the CPU, the first station 10%, the two others 6% and the launcher 2%.
+Within the host, over 40 s of late rounds, the cells took about 45%, the medium itself 17%, the gateway with its planner 10% and the medians 3%. No function of the firmware had over 7%.
+
+| interpreter, on rounds 8 to 35, a round each in turn | CPU against an unoptimized 3.11 | the run's digest |
+|---|---|---|
+| 3.11, built with profiles | 0.90 | The same |
+| 3.14, likewise | 0.88 | The same |
+
+Each was measured once, on a busy machine. What is left to gain is still fewer turns for each sensor. [Paced hosts](where-the-time-goes.md#what-was-changed) did reach 0.72.

@@ -95,8 +95,49 @@ No verdict was wrong, late or `incomplete`. **Not every warm round was saved wit
 | `/api/health` | 213 | 510 | 2,635 | 4,948 |
 | `/metrics` | 218 | 504 | 13,878 | 20,561 |
 
+For one bridge of 6,000 sensors with a model gateway, on a busy machine, one client's typical request took 5 to 22 ms, and the slowest 1% 10 to 34. An action took 69 and 98. That was after the changes below.
+
 ## Losing power amid a change of membership
 
 `benchmarks.power_loss` ran for 23 minutes on five machines (2 core-hours), with two rounds a second and an operator at each station. The stations started 147 times, nearly always after a cut that dropped their unsynced writes.
 The membership changed 37 times, and once a station was replaced. A change takes milliseconds, so 9 times a station froze just before writing one, and 11 times just after, until the next cut.
 **Nothing was lost:** each of the three last members held all 2,713 rounds that had been served and all 11,178 actions that had been confirmed, and no round had two forms.
+
+## What was changed
+
+The stations compute for a tenth of the time, and the verdict waits for the slowest mesh. So none of these changes moves the median round. They are the largest things that the tables showed outside the firmware.
+
+| found | change | by itself |
+|---|---|---|
+| A paced host took 1.9 CPU-seconds for a round that takes 0.8 in one piece. It woke for each slot, and so did its neighbours | It simulates in strides of ten slots, which end at the same moments on all hosts | 1.53, 1.59 and 1.96 against 2.15, 2.20 and 2.47 |
+| The 31 Answers of a round that carry a deposit of 410 KB arrived 1 to 1.7 s late. A station reads in batches every 0.2 s, and each moved only what the kernel's buffers held | A connection leaves the batches while a long message is under way, in either direction | Held by a test only. On one machine the buffers hold a whole deposit, and the last Answer took 0.3 to 0.4 s before and after |
+| `/api/health` and `/metrics` merged all hosts' reports for each request, and held up every other route | One merging serves until a report changes | A merging takes 115 ms for 1,000 hosts. The load of 32 clients was not timed again |
+
+The first row is `benchmarks.scale_rehearsal --spans 1000 --real 8 --rounds 6 --seed 7303`, over rounds 4 and 5, three times in turn on an idle 32-core EPYC. Its rounds were served after 9.2 to 9.4 s with the changes,
+and 9.3 to 9.4 without. Those runs should have timed the clients too, but the clients had failed at their start, and the benchmark did not say so. It now does.
+
+| tried | result | kept |
+|---|---|---|
+| Longer sleeps for a host, without strides | 1.8 CPU-seconds at 50 ms and 1.6 at 200 ms, against 2.0. A neighbour's message still wakes it | No |
+| [The census's two loops compiled](patches/compiled-census.patch) | A census takes 13% less, side by side on one core. The rest is waiting for memory | No: hosts would still lag |
+| The same loops rewritten in plain Python | Nothing | No |
+
+## At the limits
+
+`benchmarks.station_rounds` gave 1,000 model gateways more outliers, with `--k 1000`. Each is one run of eight rounds, and every verdict was right.
+
+| `--threshold-factor` | outliers a round | the station's CPU-seconds | decided, median and worst after round 1 | round 0 |
+|---|---|---|---|---|
+| 0.25 | 620 | 0.3 | 9.1 and 13.8 s | 14.9 s |
+| 0.05 | 12,800 | 0.9 | 9.8 and 20.5 s | `incomplete`, after 10.7 CPU-seconds of the station's |
+
+## What stands in the way
+
+- **The timetable.** A radio sleeps through 99% of the time before the verdict, because each phase has room for its retries whether or not they come. Closing up would mean listening, and charge matters more than seconds.
+- **One missing sensor costs a bridge 6 s,** in half of all rounds. Not waiting would have left readings out of the 12 rounds in 120 in which the fallback brought some.
+- **No pass begins before 16.6 s,** so any pass ends at 20 s. That is most of the misses of 15 s.
+- **Why those passes were needed is not traced.** The two or three gateways were asked a single query, which points at an older plan, and each had been slow in the round before. But two such meshes, played alone,
+  took all 40 new plans that they were sent. The stations' records now hold each Answer's plan, so the next run will tell.
+- **Simulated hosts need two meshes a core or fewer in a census.** With three, the leader gave up on 252 of them at 21.2 s, and the last would have come by 24.5. It keeps that time for a pass. Real gateways do not lag so.
+
+The run of 1,000 meshes has not been repeated since these changes, nor since the firmware's changes after 2c98d2ff.

@@ -10,6 +10,7 @@ import argparse
 import asyncio
 import time
 from collections import Counter, defaultdict
+from itertools import islice
 from pathlib import Path
 
 import httpx
@@ -59,7 +60,7 @@ async def ask(url, site, seed, until_s, times_s, failures):
 
 
 async def main(options):
-    await asyncio.to_thread(next, follow(options.url, after=options.from_round - 1, ranges=True))
+    await asyncio.to_thread(next, islice(follow(options.url, ranges=True), options.from_round, None))
     times_s, failures, until_s = defaultdict(list), Counter(), time.monotonic() + options.seconds
     await asyncio.gather(
         *(ask(options.url, options.site, seed, until_s, times_s, failures) for seed in range(options.clients))
