@@ -54,6 +54,7 @@ def test_a_round_has_the_published_shape(cluster):
             "revision": 0,
             "clock": 0,
             "tick": 41,
+            "fed": False,
             "previous": cluster.entries[40].digest.hex(),
             "digest": cluster.entries[41].digest.hex(),
         }
