@@ -14,3 +14,12 @@
 `test_dead_hubs_cost_only_their_own_readings_from_two_rounds_on` and `test_a_query_that_lists_most_of_a_large_mesh_costs_no_reading`.
 
 The relay that dies after it has confirmed is now a stated limit, and its test computes whom that may cost. [Backups by the shortest ways](../backups-by-shortest-ways.md) helped with the wrong survey, but cost too much charge.
+
+## How often these old faults show
+The new census and prices drew every schedule anew, so marks moved between seeds. The rates did not change.
+
+| fault | at 2c98d2ff | at 7c8d1214 |
+|---|---|---|
+| With half of the links dead, round 0 lacks over one sensor in a hundred | 15 of 48 seeds | 15 of 48 |
+| A lone dead aggregator's cluster loses readings in one of 14 later rounds | 2 of 10 | 2 of 10 |
+| A gateway's short outage before a change of shift costs another round | not counted | 4 of 8 bridges |

@@ -137,7 +137,7 @@ DEGREES = {"disc": 16, "strip": 14}
 @pytest.mark.parametrize(
     ("shape", "seed"),
     cases(
-        product(DEGREES, range(8)), LONG_CALL, *product(["disc"], [3, 5, 6, 7]), ("strip", 1), ("strip", 2)
+        product(DEGREES, range(8)), LONG_CALL, *product(["disc"], [5, 6, 7]), *product(["strip"], [1, 6, 7])
     ),
 )
 def test_round_0_lacks_under_one_sensor_in_a_hundred_though_half_of_its_links_are_dead(tmp_path, shape, seed):

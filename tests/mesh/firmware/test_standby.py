@@ -210,8 +210,9 @@ RETURNS = {
     "its deputy has grafted its next schedule": ("span", 34, 1, (20, 25.22), (23, 26.38)),
     "its sensors hold that graft": ("gateway", 21, 1, (18, 20.62), (26, 14.33)),
     "both gateways change shift meanwhile": ("gateway", 34, 1, (20, 25.22), (22, 26.38)),
-    "they do so on another bridge": pytest.param(
-        *("gateway", 3, 1, (20, 25.22), (22, 26.38)),
+    "they do so on another bridge": ("gateway", 3, 1, (20, 25.22), (22, 26.38)),
+    "they do so on a third": pytest.param(
+        *("gateway", 1, 1, (20, 25.22), (22, 26.38)),
         marks=known_issue("a graft that is made just before a start arrives in part"),
     ),
     "the graft serves only after its return": ("gateway", 320, 2, (19, 13.10), (21, 3.05)),
