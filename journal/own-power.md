@@ -11,4 +11,4 @@ A mesh's life is that of the relays at its narrowest places. An owner can fit th
 
 Earlier releases passed over a column of this name, and a log keeps its tables as they were written. So a cell that cannot be read refuses a new table, but counts as empty in a saved one.
 
-What a few powered relays gain on a whole bridge has not been measured yet.
+[A few powered relays gain](predicting-and-advising.md#what-a-few-powered-relays-give) 15 to 18% at a neck, and 4% on a whole bridge.

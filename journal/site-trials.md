@@ -34,3 +34,5 @@ Seven rounds catch the first plans, whose margins are wide. They condemned 40 ch
 
 With fades, a trusting schedule did not bear a cold start, with or without detours: 52 to 57% of raw, and 2 to 5% of the readings lost. That was not traced.
 The installer's schedule gave 35% of raw where a day gave 20%. So such a site [plays its whole start](bugs/check-overstated-fades.md) as the warm-up.
+
+The rule of this section has since given way to [a rehearsal of the whole day](predicting-and-advising.md).

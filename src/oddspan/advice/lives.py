@@ -12,7 +12,7 @@ from oddspan.site.model import Site
 
 TROUBLE: Final = 1.5
 """A wrong survey, bad frequencies, rain, reboots and deaths are assumed to multiply the radio's charge by
-this. No file of a planned site can tell. journal/site-trials.md has the simulated days behind it."""
+this. No file of a planned site can tell. journal/predicting-and-advising.md has the days behind it."""
 ERROR: Final = 0.25
 """A simulated day's life is seldom further from the prediction than this part."""
 
