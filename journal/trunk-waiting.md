@@ -84,4 +84,5 @@ So they mend `hot`'s lost verdicts as far as one run can show, and any gain in l
 ## What is left
 - Detours that skip a dead aggregator often lie on poor links. In the quick run 12 of 28 deaths between two passes cost the whole branch that round's readings. By arithmetic such a death comes about once a day.
 - A mend can take 10 to 20 rounds to reach its sender, behind the mends of all its escorts.
+- A chain whose links lose 40% still covers under 0.9 on three seeds of six, where 2c98d2ff did on four. The means are 0.91 and 0.85, with all other changes to the mesh.
 - A gateway's neighbour can carry both arms, and then pays for twice the bytes.
