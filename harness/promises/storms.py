@@ -78,7 +78,7 @@ class WiredDriver(Driver):
         self.everything = list(range(len(self.processes)))
         self.stations, self.hosts = self.everything[: len(stations)], self.everything[len(stations) :]
         self.reviser = reviser.Reviser(self.folder / "site", self.folder / "drafts", self.urls, self.dice)
-        self.shares = {gateway: {} for gateway in self.hosts}
+        self.shares, self.feeds, self.pier = {gateway: {} for gateway in self.hosts}, [], None
         self._write_cluster(stations)
         self.wires = Wires(self.processes)
         for target in self.everything:
