@@ -73,4 +73,5 @@ unless that parent or one of its children is missing. Beacons fell from 0.93 poi
 - **Many small revisions** cost one early schedule. Labels name each sensor whose version is not the one that its cluster lists, which adds half a point, so the shift ends. Sending only the aggregators new lists would be cheaper, and is not built.
 - **Many reboots at once.** Of 60 on each of two seeds, 22 and 17 missed their first whole round. Four were off and on again between two rounds' cells, so nobody could know. Three to five came on as the only train was passing or over.
   Four or five heard two trains in one lane, and most of the rest had none. So about seven in eight is the most that trains at a round's end can give, and today's mean is three in four.
+  Over twelve seeds it is 0.75 both at 2c98d2ff and with the order to stop, and six pass in each. The marks moved from seeds 1, 3 and 4 to 0, 1, 2 and 4.
 - **The census's rounds** take 8% of raw and 21% for the probes. Two probes a round would keep three of four rounds under a fifth, and put off the first measured schedule. The promise is of the steady state, so that is now [a limit](../docs/mesh.md#limits).

@@ -65,6 +65,7 @@ Every measured schedule was drawn anew, and these tests changed their results.
   With two of six neighbours it still loses its own reading in many rounds, as the gateway's mends try its dead links one by one.
 - A neighbour of the gateway with a new battery was left off the first measured trunk on 15 of 30 seeds, against 18 at 2c98d2ff. All its mesh's links lose 5%, but a census shows 1.04 to 1.3 tries.
   **With the survey's weight held to 200 in place of 16, that happened on none.** It is the next thing to score. The few poor links of such a mesh would then show only by their troubles, unless probes overrule the survey sooner.
+- A full bridge on a wrong survey loses a branch in its sixth round on one of 24 seeds, as before. The mark moved from seed 7 to 14.
 - On a wrong survey, one sensor of 1,200 got no order for a snapshot in 17 rounds, while new routes filled the downlink. That was one seed of eight, against none at 2c98d2ff, and the next change of schedules ended it. I did not find why its order was left out.
 
 ## What did not pay
