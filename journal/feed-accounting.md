@@ -52,6 +52,8 @@ failed, 5 of the next run's 120, 31 of a further 600, and 5 of about the next 5,
 | Messages were read form by form, so a failed gauge's second-hour record came before its first hour | Those that need their logger's trail go in their order |
 | An added sensor's old readings moved with its later zero | It has the first baseline that it was given |
 
+Since then 5,000 fresh seeds have passed: 2,550 on earlier code, and 2,450 on 2c98d2ff with `--first 7702550 --seeds 2450 --damage-every 10`.
+
 ## Cost
 
 These are CPU times of the feed's own steps, from single runs on a busy machine, where runs differ by a third.

@@ -125,12 +125,15 @@ Each part was needed for a case of its own:
 - **A spell whose value stands has no end,** for late verdicts. Otherwise a backlog that comes after the kept readings have gone hides lasting damage for ever.
 - **Any certain, serious listing proves a spell.** A mark that was made during a logger's outage stayed uncertain, so its sensor never stopped being a peer. This also held without late records.
 
-The sixth seed, 1112059, was on a mesh. Slight, certain damage came late, and lay in the deadband of a false, uncertain mark that followed it. Such a mark now excuses earlier, certain readings only within d.
+The sixth seed, 1112059, was on a mesh. Slight, certain damage came late, and lay in the deadband of a false, uncertain mark that followed it. Narrowing that deadband to d for earlier, certain readings [was not enough](bugs/uncertain-page-delayed-proved-damage.md), so such a mark now excuses none of them.
 
 The check of late records is unchanged. On 16 crowded seeds the late deliveries paged 328 times, where they had paged 325 times and the same records in time page 330 times.
 
 Two faults of the first version were found afterwards. Of 2,500 fresh seeds one failed, as a proof whose listing a reset had forgotten judged nothing again. And a new alarm's `latest` was its own listing,
 so a failure that was long over seemed to stand, and took the peers of a tight group. That one was found by reading, and both have tests.
+
+On f80cffd5, one of 1,500 further seeds from 35000000 failed. They were 500 plain, 500 crowded, 250 swinging, and 250 both. That one, 35000167, ended the uncertain mark's deadband for earlier readings.
+With that change, 100 fresh crowded seeds from 37000000 pass.
 
 With 50 standing outliers a late verdict now takes 4.2 to 6.4 ms, where it took 1.8 to 3.1 ms, in two runs each on an overloaded machine. A round takes what it took, within the noise.
 The checkpoint of 240 sensors in six groups grew from 78 to 154 KB, and that of 6,000 in one crowd not at all.

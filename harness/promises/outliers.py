@@ -67,8 +67,9 @@ class Reading(NamedTuple):
         return self.unit == other.unit and len(slopes) == 1
 
     def has_in_deadband(self, other, is_earlier=False):
+        if is_earlier and other.certain and not self.certain:
+            return False
         deadband = max(4 * self.d, self.distance / 2 * self.certain)
-        deadband = self.d if is_earlier and other.certain and not self.certain else deadband
         if other.truth is self.truth:
             return abs(other.value - self.value) < deadband
         if self.is_like(other):

@@ -263,6 +263,20 @@ def test_a_backlog_that_disproves_an_alarm_and_then_proves_later_damage_raises_i
     assert not alarms(cluster)["outlier-4-5"]["disproved"]
 
 
+@pytest.mark.parametrize("doubted_first", [False, True])
+def test_proved_damage_pages_though_a_later_uncertain_page_has_shown_its_value(tmp_path, doubted_first):
+    site, panel, events = small_site(tmp_path), Panel(), []
+    lacking = partial(decide, site, outliers=[4], unreached=[(10, 40)], certain=False)
+    for tick in range(30):
+        panel.take_round(lacking(tick) if tick >= 25 else decide(site, tick, unreached=[(4, 40)]), site)
+    for tick in range(5, 8) if doubted_first else ():
+        panel.take_late(lacking(tick), site, panel.alarms.get)
+    acknowledge_all(panel)
+    for tick in range(5, 8):
+        events += panel.take_late(decide(site, tick, [4]), site, panel.alarms.get)
+    assert [each.rise.reading.certain for each in events if each.change == "raised"] == [True]
+
+
 def test_overruling_a_relapse_does_not_disprove_an_alarm_that_was_proved(cluster):
     cluster.save(times=20)
     cluster.save(outliers=[4], times=3)
@@ -383,6 +397,7 @@ def test_growth_after_a_page_that_showed_a_small_distance_rises(tmp_path, seed):
         9500182,
         9520019,
         32002016,
+        35000167,
     ],
 )
 def test_members_that_fail_alike_hide_no_other_in_whatever_order_their_records_come(tmp_path, seed):

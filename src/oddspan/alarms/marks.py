@@ -5,6 +5,7 @@
 2. A *spell* ends with `off` sound readings in a row.
 3. A listing is *news* unless it lies within the *deadband* of its spell's last *mark* before it, or else of
    its first. The deadband is `Terms.band`, or half of the mark's distance if that is certain and more.
+   An uncertain mark may yet fall, so it has none for the certain listings from before it.
 4. News is counted as in `tracks.py`. Once it has lasted for `on` listings, their median becomes a mark.
 5. If a fuller verdict shows a listing's reading sound, the listing falls, and so does its mark. Uncertain
    listings of that value are then no news, or a logger that is always late would page for each batch.
@@ -149,7 +150,8 @@ class Course(Struct, omit_defaults=True):
         new.quiet, new.time_ms = old.quiet, old.time_ms or new.time_ms
         new.is_mark = old.is_mark and self.covers(old, new)
         self.listings[self._index(old.instant)] = new
-        self.is_stale |= old.is_mark or old.value != new.value or bool(self.fallen)
+        differs = (old.value, old.certain) != (new.value, new.certain)
+        self.is_stale |= old.is_mark or differs or bool(self.fallen)
 
     def add_sound(self, instant: int, rule: Delays) -> None:
         index = self._index(instant)
@@ -265,7 +267,7 @@ class Course(Struct, omit_defaults=True):
 
     def _is_news(self, own: ListedReading, mark: ListedReading | None) -> bool:
         is_doubted = mark and own.certain and not mark.certain and own.instant < mark.instant
-        is_covered = mark and self.covers(mark, own, _SAME_SHARE if is_doubted else 1)
+        is_covered = mark and not is_doubted and self.covers(mark, own)
         return not is_covered and not self.is_refuted(own)
 
     def _first_news(self, rule: Delays) -> News | None:
