@@ -29,3 +29,5 @@ These short runs have this fix and [that for a gateway moved twice](gateway-move
 
 **What failed.** Where three gateways all sent such trains, they jammed each other for good. So a sensor that another gateway's helpers can
 reach gets none. It is as slow as before, and so is one that is first able to rejoin after 240 rounds.
+
+**Still open.** In 48 such scenes the sensor was not back within 100 rounds in 4 at 2c98d2ff, and in 5 at 7c8d1214. One of the test's four cases is now among them, and is marked.

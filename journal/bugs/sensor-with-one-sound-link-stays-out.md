@@ -53,3 +53,6 @@ Scan and lifeline help most, but a sensor that misses the right early hail still
 So they were not kept.
 
 A search among the senders of hails alone lost 503 readings on five seeds, against 520 without it.
+
+**Still open.** `test_a_sensor_that_only_one_neighbour_still_hears_finds_it_within_ten_rounds` has six cases. On three seeds each, none of the 18 failed at 2c98d2ff,
+and four did at 7c8d1214, with three to eight of the next ten readings lost. With four sensors in turn in its place, two of twelve scenes failed before and one after. So it may only depend on whom a schedule makes an aggregator.
