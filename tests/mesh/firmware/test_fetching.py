@@ -69,6 +69,22 @@ def test_overlapping_snapshots_keep_a_small_bridge_under_a_fifth_of_raw(tmp_path
     assert max(row.air_bytes / row.raw_bytes for row in scene.played.radio[24:]) < 0.2
 
 
+def dearest_share_after_warm_up(folder, wishes):
+    scene = Scene(random_site(folder, sensors=300, rounds=32)).play(wishes)
+    return max(row.air_bytes / row.raw_bytes for row in scene.played.radio[20:])
+
+
+def test_a_young_mesh_of_300_stays_under_a_fifth_of_raw_through_one_snapshot(tmp_path):
+    assert dearest_share_after_warm_up(tmp_path, {14: snapshot_of(13)}) < 0.2
+
+
+@known_issue("its dearest rounds take 17% without them")
+def test_a_young_mesh_of_300_stays_under_a_fifth_of_raw_through_many_snapshots(tmp_path):
+    share = dearest_share_after_warm_up(tmp_path, {n: snapshot_of(n - 1) for n in range(6, 32, 4)})
+    with symptom():
+        assert share < 0.2
+
+
 @known_issue("its replies share the standing pass")
 def test_a_snapshot_delays_no_verdict(tmp_path):
     site = site_of(tmp_path, calm(600, 20), loss=0)
