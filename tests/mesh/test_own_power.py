@@ -10,6 +10,7 @@ from harness.charts import charted, show
 from harness.scenes import played, unreached
 from harness.sites import edit_site, random_site, with_cells
 from harness.web.fake import START, served
+from harness.web.helpers import get
 from oddspan import Remote
 from oddspan.errors import UserError
 from oddspan.launch.summary import summarize
@@ -72,6 +73,14 @@ def test_due_dates_go_by_each_sensors_own_battery(tmp_path):
     usual, larger = (datetime.fromisoformat(found[name].empty) - START for name in ("S0", "S1"))
     assert larger / usual == pytest.approx(2, rel=0.2)
     assert usual.days > 1000
+
+
+def test_a_sensor_with_mains_power_is_not_among_the_lowest_batteries(tmp_path):
+    random_site(tmp_path / "site", "star", 8, rounds=2)
+    with served(powered(tmp_path / "site", ".", S1="4000", S2="mains"), tmp_path) as cluster:
+        cluster.save(charges=[(1, 2500), (2, 0)])
+        lowest = get(f"{cluster.urls[0]}/api/health")["batteries"]["lowest"]
+    assert [(each["place"]["name"], each["left_mah"]) for each in lowest] == [("S1", 3000)]
 
 
 def test_a_battery_stays_with_its_sensor_through_revisions_and_their_saved_form(tmp_path):

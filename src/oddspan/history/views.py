@@ -37,6 +37,7 @@ from oddspan.history.outlines import StoredOutline
 from oddspan.log.decision import Ranges, members
 from oddspan.log.record import RoundRecord
 from oddspan.protocol.battery import LOW_PARTS, PARTS
+from oddspan.settings.schema import MAINS_MAH
 from oddspan.site.model import Site
 from oddspan.site.nearest import nearest
 
@@ -366,11 +367,12 @@ class AlarmViews(Views):
     def batteries(self, episodes: Episodes) -> models.Batteries:
         timers, views = episodes.tracker.timers.get("low_battery", []), self.of(episodes.site)
         cut = overlay([(start, stop, True) for start, stop, _ in timers], views._fallen_silent(episodes))
+        lowest, mah = episodes.lowest_charges(LOWEST_BATTERIES), episodes.site.capacity_mah
         return models.Batteries(
             reported=len(episodes.memory.charges),
             low=sum(stop - start for start, stop, _ in timers),
             low_share=(PARTS - LOW_PARTS) / PARTS,
-            lowest=[views.battery(each, episodes) for each in episodes.lowest_charges(LOWEST_BATTERIES)],
+            lowest=[views.battery(each, episodes) for each in lowest if mah(each.sensor) != MAINS_MAH],
             dead=sum(stop - start for start, stop, low, since in cut if low and since is not None),
         )
 
