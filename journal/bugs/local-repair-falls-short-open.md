@@ -16,10 +16,16 @@
 The relay that dies after it has confirmed is now a stated limit, and its test computes whom that may cost. [Backups by the shortest ways](../backups-by-shortest-ways.md) helped with the wrong survey, but cost too much charge.
 
 ## How often these old faults show
-The new census and prices drew every schedule anew, so marks moved between seeds. The rates did not change.
+The new census and prices drew every schedule anew, so marks moved between seeds. The first two rates did not change, and the others are less sure.
 
 | fault | at 2c98d2ff | at 7c8d1214 |
 |---|---|---|
 | With half of the links dead, round 0 lacks over one sensor in a hundred | 15 of 48 seeds | 15 of 48 |
 | A lone dead aggregator's cluster loses readings in one of 14 later rounds | 2 of 10 | 2 of 10 |
 | A gateway's short outage before a change of shift costs another round | not counted | 4 of 8 bridges |
+| A late call on a wrong survey loses a branch | 4 of 40 seeds | 6 of 40 |
+| Fades on a wrong survey lose a branch | 5 of 12 seeds | 1 of 12 |
+| A storm leaves under nine sensors in ten covered between its bursts | 2 of 3 seeds, with 0.82 and 0.89 | 1 of 4, with 0.89 |
+| The death of most of the gateway's links costs readings | its test's one seed | 0 of 6, so its mark is gone |
+
+The tests of a thin strip's far end and of sensors that lose step pass now. Nothing was done about either cause, so both stay among the known issues.

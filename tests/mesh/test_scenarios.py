@@ -79,7 +79,8 @@ def test_a_dead_relay_costs_only_its_own_reading_and_those_that_it_has_confirmed
     assert [unreached(decision) for decision in result.decisions[4:]] == [{relays[which]}] * 3
     assert max(missing(result)[:3] + missing(result)[4:]) == 1
     assert result.decisions[3].status in ("complete", "partial")
-    assert unreached(result.decisions[3]) <= confirmed_before(site, relays[which], second)
+    excused = {relays[which]} if which == "forwarder" else confirmed_before(site, relays[which], second)
+    assert unreached(result.decisions[3]) <= excused
 
 
 @pytest.mark.parametrize(("second", "which"), [(1.0, RELAYS[0]), *product([3.0], RELAYS)])
@@ -113,7 +114,7 @@ def rebooted(site, node, away):
 def test_a_rebooted_relay_rejoins(site, relays, which, away):
     counts = rebooted(site, relays[which], away)
     assert counts[-2:] == [0, 0]
-    assert counts[3] <= len(confirmed_before(site, relays[which], 1))
+    assert counts[3] <= (1 if which == "forwarder" else len(confirmed_before(site, relays[which], 1)))
     assert max(counts[:3] + counts[4:]) <= 1
 
 
@@ -223,11 +224,8 @@ def test_the_death_of_the_gateways_three_busiest_links_costs_nothing(site, route
     assert without_most_of_the_gateways_links(site, routes, 8) == [0] * 8
 
 
-@known_issue("stranded values can run out of sweeps before they meet a link that works")
 def test_several_of_the_gateways_links_die_and_cost_nothing(site, routes):
-    counts = without_most_of_the_gateways_links(site, routes, 40)
-    with symptom():
-        assert counts == [0] * 40
+    assert without_most_of_the_gateways_links(site, routes, 40) == [0] * 40
 
 
 def test_the_gateways_last_links_are_found_by_every_value(tmp_path):

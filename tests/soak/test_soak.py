@@ -4,7 +4,6 @@ from collections import Counter
 
 import pytest
 
-from harness.known import known_issue, symptom
 from harness.log.stations import BrokenPromise
 from harness.soak import planted
 from harness.soak.bridges import TRAITS
@@ -69,10 +68,8 @@ def test_the_faults_of_a_bridge_end_also_on_the_links_that_a_revision_adds():
     assert struck and set(added.values()) == {scenario.loss}
 
 
-@known_issue("an end that rests behind an installer's broken trunk is woken only hop by hop")
 def test_the_end_of_a_thin_strip_with_a_wrong_survey_is_whole_again():
-    with symptom(BrokenPromise, "rounds are not complete 150 after the last fault"):
-        assert simulate(930349).statuses["complete"]
+    assert simulate(930349).statuses["complete"]
 
 
 def test_a_letter_reaches_a_sensor_whose_short_ways_are_all_cut():

@@ -26,10 +26,7 @@ def test_reboots_and_their_invites_do_not_wake_a_mesh_that_has_no_gateway(tmp_pa
         assert max(air_bytes[70:]) < air_bytes[29] / 10
 
 
-OUT_OF_STEP = known_issue("a sensor that has bypassed its parent takes no time from it, and loses step")
-
-
-@pytest.mark.parametrize("ahead", cases([12, 11, 10], OUT_OF_STEP, 10))
+@pytest.mark.parametrize("ahead", [12, 11, 10])
 def test_a_start_that_a_dead_gateway_never_announced_costs_no_reading_after_its_return(
     tmp_path, firmware, ahead
 ):
@@ -38,7 +35,5 @@ def test_a_start_that_a_dead_gateway_never_announced_costs_no_reading_after_its_
     death = firmware[site.sensors].shifts.latest.start - ahead
     events = power(site, [site.sensors], death, 9, "off") + power(site, [site.sensors], death + 20, 9, "on")
     result = played(site, *events, rounds=death + 55)
-    assert not any(map(unreached, result.decisions[death + 26 :]))
+    assert not any(map(unreached, result.decisions[death + 25 :]))
     assert {firmware[node].held.route.schedule[1] >= 0 for node in range(site.sensors)} == {True}
-    with symptom():
-        assert not unreached(result.decisions[death + 25])
