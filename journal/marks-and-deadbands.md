@@ -132,8 +132,8 @@ The check of late records is unchanged. On 16 crowded seeds the late deliveries 
 Two faults of the first version were found afterwards. Of 2,500 fresh seeds one failed, as a proof whose listing a reset had forgotten judged nothing again. And a new alarm's `latest` was its own listing,
 so a failure that was long over seemed to stand, and took the peers of a tight group. That one was found by reading, and both have tests.
 
-On f80cffd5, one of 1,500 further seeds from 35000000 failed. They were 500 plain, 500 crowded, 250 swinging, and 250 both. That one, 35000167, ended the uncertain mark's deadband for earlier readings.
-With that change, 100 fresh crowded seeds from 37000000 pass.
+On f80cffd5, one of 1,750 further seeds from 35000000 failed. They were 500 plain, 500 crowded, 250 swinging, and 500 both. That one, 35000167, ended the uncertain mark's deadband for earlier readings.
+With that change, the first 750 of them pass, and so do 100 fresh crowded seeds from 37000000. On the 750, late deliveries page 18,712 times, where they had paged 18,588 times. Records in time page as often as before.
 
 With 50 standing outliers a late verdict now takes 4.2 to 6.4 ms, where it took 1.8 to 3.1 ms, in two runs each on an overloaded machine. A round takes what it took, within the noise.
 The checkpoint of 240 sensors in six groups grew from 78 to 154 KB, and that of 6,000 in one crowd not at all.
