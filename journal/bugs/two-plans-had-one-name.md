@@ -13,6 +13,8 @@ Names could also lie ahead of the present round, so a gateway that went back to 
 So no node holds a name that a gateway's new life can give. It costs no byte on the air. A gateway forgets its plans when it boots, so the dropped ones were of use only under a deputy on another host.
 A checksum in the name would have needed neither rule, but two bytes in every report, and would only have made the fault rare.
 
+**What is left.** Only a radio neighbour holds back a gateway's boot. One that a partition starts behind any other host that ran on is not covered.
+
 **Not examined.** Schedules are also named by a gateway and a round. A deputy makes none for its first 240 rounds.
 
 **Tests.** `test_no_sensor_holds_a_plan_whose_name_a_restarted_gateway_could_give_again` and `test_a_gateway_that_plays_rounds_again_names_no_plan_after_a_round_that_is_still_to_come`.
