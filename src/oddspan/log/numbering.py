@@ -72,6 +72,7 @@ def foreseen(
     whole: Callable[[list[Draft]], list[Draft]],
 ) -> list[Decision]:
     """A page of a queue's forecast, numbered and dated as a leader would do it."""
+    forecast = forecast.copy()  # The replica's thread adds to it meanwhile.
     start = bisect_left(forecast, first, key=lambda each: each.number)
     numbers = {draft.digest: number for number, draft in forecast[start : start + limit]}
     drafts = whole([draft for _, draft in forecast[start : start + limit]])
