@@ -1,4 +1,5 @@
 import gc
+import os
 
 import pytest
 
@@ -10,9 +11,30 @@ pytest.register_assert_rewrite("harness.log.stores", "harness.station", "harness
 
 
 def pytest_configure(config):
-    """Keeps `up` off its usual ports. A test that goes on after its `up` would share them with the next."""
+    _keep_off_usual_ports(config)
+    _leave_nothing_to_chance(config)
+
+
+def _keep_off_usual_ports(config):
+    """A test that goes on after its `up` would share them with the next."""
     for index in range(len(STATIONS)):
         config.add_cleanup(keeping_launchers_off(USUAL_PORT + index).close)
+
+
+def _leave_nothing_to_chance(config):
+    """Seeds the workers' sets and Hypothesis. The processes that tests start keep their random hashes."""
+    if hasattr(config, "workerinput"):
+        os.environ.pop("PYTHONHASHSEED", None)
+    elif config.getoption("numprocesses", None):
+        os.environ.setdefault("PYTHONHASHSEED", "0")
+    if config.getoption("--hypothesis-profile", "not installed") is None:
+        from hypothesis import settings
+
+        settings.load_profile("ci")  # It also has no deadline, which a busy machine would miss.
+
+
+def pytest_collection_modifyitems(items):
+    items.sort(key=lambda item: not item.get_closest_marker("longest"))
 
 
 @pytest.hookimpl(wrapper=True)

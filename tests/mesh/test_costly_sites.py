@@ -106,6 +106,8 @@ def test_a_revision_that_takes_links_away_costs_no_sensor_that_it_does_not_touch
     assert all(unreached(each) <= touched(scenario) for each in decisions)
 
 
+@pytest.mark.longest
+@pytest.mark.timeout(3600)
 def test_24_000_sensors_on_one_gateway_lose_under_one_reading_in_a_hundred(tmp_path):
     readings = WORKLOADS["4 modes"](np.random.default_rng(201), 24_000, 40)[2]
     channels = {"c0": {"k": 10, "threshold": 60, "top": 20}}
