@@ -19,7 +19,8 @@ from msgspec import msgpack
 from harness.feeds import MOSQUITTO, Bench, Fed, Logger, Mosquitto, readings, wired_site
 from harness.processes import oddspan, until
 from harness.upgrade.archives import holds, unpack
-from oddspan.feed import spool
+from oddspan.errors import UserError
+from oddspan.feed import schema, spool
 from oddspan.site.load import load_site
 
 
@@ -49,7 +50,7 @@ def test_a_line_that_36f3acb1_held_in_a_fed_folder_is_decided_by_a_later_one(tmp
     for each in folder, tmp_path / "feed":
         each.mkdir()
     with closing(sqlite3.connect(tmp_path / "feed" / spool.FILE)) as db, db:
-        db.executescript(f"{spool._FIRST_SCHEMA} PRAGMA user_version = 1;")
+        db.executescript(f"{schema.AS_OF_0_4_0} PRAGMA user_version = 1;")
         cursor = b"\0" + bytes(folder), b"first.csv", msgpack.encode({"stream": 7, "row": 3})
         db.execute("INSERT INTO cursors VALUES (?, ?, 7, 3, ?)", cursor)
         db.execute("INSERT INTO openings VALUES (7, 1, ?)", (lines[0] + lines[1],))
@@ -58,3 +59,13 @@ def test_a_line_that_36f3acb1_held_in_a_fed_folder_is_decided_by_a_later_one(tmp
         assert bench.run() == [] and "decimal_mark" in bench.warning
         (folder / "second.csv").write_text(lines[0] + lines[2] + lines[2].replace(":30", ":31"))
         assert [readings(each) for each in bench.run(30)] == [[600, 601], [602, 603]]
+
+
+@pytest.mark.parametrize(("version", "cause"), [(5, "half upgraded"), (schema.VERSION + 1, "later version")])
+def test_a_spool_that_no_release_has_left_is_refused_and_kept_as_it_is(tmp_path, version, cause):
+    with closing(sqlite3.connect(tmp_path / spool.FILE)) as db:
+        db.executescript(f"{schema.AS_OF_0_4_0} PRAGMA user_version = {version};")
+        before = list(db.iterdump())
+        with pytest.raises(UserError, match=cause):
+            spool.FeedSpool(tmp_path)
+        assert list(db.iterdump()) == before
