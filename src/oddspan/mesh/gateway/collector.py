@@ -422,17 +422,19 @@ class Collector:
         kept = (self._plans.get(node) == plan for node in unheard)
         return {each.question for each in answered} == {plan} and all(kept)
 
-    def end(self, plan: Question | None, notice: ScheduleNotice | None, summons: int) -> Steps[None]:
+    def end(
+        self, plan: Question | None, notice: ScheduleNotice | None, summons: int, in_fleet: bool
+    ) -> Steps[None]:
         """The final call, which may bring a new standing plan.
 
         One that would reach only part of the trunk goes with the next round's first call. Two plans in one
-        round cost a further pass, which would make that round late too.
+        round cost a further pass, which would make that round late too. But `in_fleet` the other meshes take
+        the plan, so to keep the old one is sure to cost that pass.
         """
         link, self._parent.summons = self._link, summons
         late = link.now + self.pass_slots(0) // 2 + 2 * self._lateness + self.fade_slots > link.end
-        self._unsent = (
-            plan if plan and late and all(each.question != plan.name for each in self.standing) else None
-        )
+        is_new = plan and all(each.question != plan.name for each in self.standing)
+        self._unsent = plan if is_new and late and not in_fleet else None
         unread = frozenset[int]().union(*(self.aggregators.unread(each.label) for each in self.reports))
         call = Call(
             0, None, True, TrunkPass(0, 0, self.stretch), notice=notice, unread=unread, summons=summons

@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Set
 from contextlib import suppress
+from functools import partial
 from itertools import count
 from typing import Final
 
@@ -181,6 +182,9 @@ class Gateway:
             heard = collector.present | collector.withheld
             return len(expected - heard - self._kinds.sensors(collector.cargo.values))
 
+        def lacks_at_most(sensors: int) -> bool:
+            return lacking() <= sensors
+
         def is_under_way() -> bool:
             return bool(
                 (collector.unfinished or collector.traffic.fading)
@@ -202,14 +206,15 @@ class Gateway:
             return told
 
         def await_branches(until: int) -> Steps[None]:
-            """The stations wait for those, and not for the last few sensors."""
-            if collector.is_asked and lacking() > few:
-                yield from collector.listen(until, lambda: lacking() <= few)
-                if lacking() <= few:
-                    yield from self._tell_meanwhile(self._standing_queries())
+            """The stations wait for those, and not for the last few sensors. So it tells of each."""
+            while collector.is_asked and (left := lacking()) > few:
+                yield from collector.listen(until, has_come := partial(lacks_at_most, max(few, left - few)))
+                if not has_come():
+                    return
+                yield from self._tell_meanwhile(self._standing_queries())
 
         early = yield from answer_early()
-        if not early and self._gateways > FEW_GATEWAYS:
+        if not early and self._in_fleet:
             yield from self._tell_meanwhile(self._standing_queries())
         yield from await_branches(link.timetable.trunk_end)
         yield from collector.listen(link.timetable.trunk_end)
@@ -275,6 +280,10 @@ class Gateway:
     @property
     def _gateways(self) -> int:
         return self._post.config.layout.site.gateways
+
+    @property
+    def _in_fleet(self) -> bool:
+        return self._gateways > FEW_GATEWAYS
 
     def _tell_meanwhile(self, queries: list[bytes]) -> Steps[None]:
         return self._tell(replace(self._answer(queries, last=False), mending=True))
@@ -368,7 +377,7 @@ class Gateway:
             in_time = spare >= -slots // 4 and collector.calls < _MOST_CALLS
             if not (in_time and slots and (unheard or dropped or self._needs_a_pass(queries))):
                 break
-            if (first and not turn) or (self._gateways > FEW_GATEWAYS and not self._owes(queries)):
+            if (first and not turn) or (self._in_fleet and not self._owes(queries)):
                 yield from self._tell_meanwhile(queries)
                 if self._gateways > 1 and not self._word:  # The others' query may be on its way.
                     yield from self._read_wire(link.now + max(0, min(spare - slots // 2, _QUERY_SLOTS)))
@@ -467,7 +476,8 @@ class Gateway:
             yield from collector.keep_awake(
                 min(head_start, timetable.last_call), self._plan if split else None
             )
-        yield from collector.end(self._plan if stale else None, shifts.notice, self._post.fetcher.summons)
+        plan, summons = self._plan if stale else None, self._post.fetcher.summons
+        yield from collector.end(plan, shifts.notice, summons, self._in_fleet)
         yield from self._upkeep.run(self._census)
         yield from ticks.keep_time(link, shifts.ledger.current.routes[link.node])
         self._charge.deposit(link.round, self.absences.since)
