@@ -191,7 +191,7 @@ class ReadingsSettings(Struct, frozen=True):
 
 
 class Declaration(Struct, frozen=True):
-    """A live source, as `[sources.NAME]` describes it. docs/feed.md explains each setting."""
+    """A live source, as `[sources.NAME]` describes it. docs/sources.md explains each setting."""
 
     name: str = ""
     """One that the feed has proposed has none."""
