@@ -40,6 +40,7 @@ from oddspan.api.models import (
     Works,
 )
 from oddspan.api.periods import NEVER_MS
+from oddspan.api.served import decode
 from oddspan.api.times import iso, time_ms_of
 from oddspan.api.trends import with_histograms
 from oddspan.errors import UserError
@@ -150,12 +151,10 @@ class StationSource:
 
     def catch_up(self) -> None:
         """A station gives an empty page only once it has all that is saved anywhere."""
-        with self._reading() as client:
-            self._page(client, "rounds", list[msgspec.Raw], after=sys.maxsize)
+        self._get("rounds", list[msgspec.Raw], after=sys.maxsize)
 
     def period(self, since_ms: int, until_ms: int) -> list[range]:
-        with self._reading() as client:
-            spans = self._page(client, "period", list[tuple[int, int]], since_ms=since_ms, until_ms=until_ms)
+        spans = self._get("period", list[tuple[int, int]], since_ms=since_ms, until_ms=until_ms)
         return [range(*span) for span in spans]
 
     def rounds(self, wanted: range) -> Iterator[bytes]:
@@ -190,8 +189,7 @@ class StationSource:
     def values_of(self, sensor: str, first: int) -> Iterator[SensorValue]:
         """From round `first` on. The station finds them without decoding every round."""
         with self._reading() as client:
-            url = f"{self._url}/api/sensor/values"
-            if client.get(url, params={"name": sensor, "limit": 0}).status_code == httpx.codes.NOT_FOUND:
+            if self._lacks(client, "sensor/values", name=sensor, limit=0):
                 return
             while page := self._page(
                 client, "sensor/values", list[SensorValue], name=sensor, after=first - 1
@@ -206,7 +204,7 @@ class StationSource:
     def late_rounds(self) -> Iterator[int]:
         """A station of an earlier release has none."""
         with self._reading() as client:
-            if client.get(f"{self._url}/api/late/rounds?limit=0").status_code == httpx.codes.NOT_FOUND:
+            if self._lacks(client, "late/rounds", limit=0):
                 return iter(())
         return map(int, self._pages("late/rounds", -1, self.status().late))
 
@@ -254,8 +252,7 @@ class StationSource:
         ends = {"since": since_ms, "until": until_ms}
         query = {name: iso(time_ms) for name, time_ms in ends.items() if abs(time_ms) < NEVER_MS}
         with self._reading() as client:
-            probe = client.get(f"{self._url}/api/exceedances", params={"limit": 0})
-            if probe.status_code == httpx.codes.NOT_FOUND:
+            if self._lacks(client, "exceedances", limit=0):
                 return None
             while page := patient._page(client, "exceedances", list[msgspec.Raw], limit=_PAGE, **query):
                 found += map(bytes, page)
@@ -268,12 +265,9 @@ class StationSource:
 
         patient, url = StationSource(self._url, self._token, _FILING_S), f"{self._url}/api/archive"
         with self._reading() as client, TemporaryDirectory(prefix="oddspan-archive-") as scratch:
-            if (
-                client.get(url, params={"until": iso(0), "since": iso(0)}).status_code
-                == httpx.codes.NOT_FOUND
-            ):
+            if self._lacks(client, "archive", since=iso(0), until=iso(0)):
                 raise UserError(f"{_shown(self._url)} runs an earlier release, which has no archive")
-            patient._page(client, "archive", msgspec.Raw, **dict.fromkeys(("since", "until"), iso(0)))
+            patient._page(client, "archive", msgspec.Raw, since=iso(0), until=iso(0))
             with client.stream("GET", url, params=query.parameters | {"format": "csv"}) as response:
                 _require_success(response, self._url)
                 with (path := Path(scratch, "answer.csv")).open("wb") as out:
@@ -281,8 +275,7 @@ class StationSource:
             yield from read_answer(path, query)
 
     def revisions(self) -> Iterator[bytes]:
-        with self._reading() as client:
-            return map(bytes, self._page(client, "revisions", list[msgspec.Raw]))
+        return map(bytes, self._get("revisions", list[msgspec.Raw]))
 
     def histories(self, sensor: str | None = None) -> Iterator[bytes]:
         return self._listed("histories", **({} if sensor is None else {"name": sensor}))
@@ -296,10 +289,9 @@ class StationSource:
         """An unknown sensor has none, nor has an earlier release. A new item shifts the pages by one."""
         found: list[bytes] = []
         with self._reading() as client:
-            probe = client.get(f"{self._url}/api/{path}", params={"limit": 0, **query})
-            while probe.status_code != httpx.codes.NOT_FOUND and (
-                page := self._page(client, path, list[msgspec.Raw], offset=len(found), **query)
-            ):
+            if self._lacks(client, path, limit=0, **query):
+                return
+            while page := self._page(client, path, list[msgspec.Raw], offset=len(found), **query):
                 found += map(bytes, page)
         yield from dict.fromkeys(found)
 
@@ -317,8 +309,7 @@ class StationSource:
             return msgspec.json.encode(Overview.of(site, batteries, works, intervals))
 
     def layout(self, revision: int) -> bytes:
-        with self._reading() as client:
-            return bytes(self._page(client, "layout", msgspec.Raw, revision=revision))
+        return bytes(self._get("layout", msgspec.Raw, revision=revision))
 
     def _pages(self, path: str, after: int, count: int) -> Iterator[bytes]:
         with self._reading() as client:
@@ -327,6 +318,15 @@ class StationSource:
             ):
                 yield from map(bytes, page)
                 after, count = after + len(page), count - len(page)
+
+    def _get(self, path: str, kind: type[T], **query: int | str | None) -> T:
+        """One answer, on a connection of its own."""
+        given = {key: each for key, each in query.items() if each is not None}
+        with self._reading() as client:
+            return self._page(client, path, kind, **given)
+
+    def _lacks(self, client: httpx.Client, path: str, **query: int | str) -> bool:
+        return client.get(f"{self._url}/api/{path}", params=query).status_code == httpx.codes.NOT_FOUND
 
     def _page(self, client: httpx.Client, path: str, kind: type[T], **query: int | str) -> T:
         return self._send(client, client.build_request("GET", f"{self._url}/api/{path}", params=query), kind)
@@ -369,13 +369,6 @@ class StationSource:
             raise UserError(f"{failure} {_shown(self._url)}: {error}; {cause}") from None
         except (httpx.HTTPError, msgspec.DecodeError) as error:
             raise UserError(f"{failure} {_shown(self._url)}: {error}") from None
-
-
-def decode(body: bytes, kind: type[T]) -> T:
-    try:
-        return msgspec.json.decode(body, type=kind)
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
-        raise UserError(f"not a valid {kind.__name__.lower()}: {error}") from None
 
 
 def _checked(url: str) -> str:

@@ -67,8 +67,7 @@ class Remote(StationSource):
         return self._post("revisions", Revision, **body, operator=operator, first_saved=first_saved)
 
     def works(self) -> list[Works]:
-        with self._reading() as client:
-            return self._page(client, "works", list[Works], limit=_LISTED)
+        return self._get("works", list[Works], limit=_LISTED)
 
     def plan_works(self, **planning: object) -> Works:
         return self._post("works", Works, **planning)
@@ -143,13 +142,11 @@ class Remote(StationSource):
 
     def snapshot(self, round: int, readings: bool = True) -> Snapshot:
         """As far as it is saved now."""
-        with self._reading() as client:
-            return self._page(client, f"snapshots/{round}", Snapshot, readings=readings)
+        return self._get(f"snapshots/{round}", Snapshot, readings=readings)
 
     def await_snapshot(self, round: int, progress: Callable[[Snapshot], object] = bool) -> Snapshot:
         """Returns it once it is no longer `fetching`, or rounds have stopped. It outlasts its station."""
-        with self._reading() as client:
-            site = self._site or self._page(client, "site", SiteInfo)
+        site = self._site or self._get("site", SiteInfo)
         stations = deque([self, *(Remote(url, self._token) for url in site.stations.values())])
         saved, saved_s, round_s = None, time.monotonic(), site.round_seconds
         while True:
@@ -180,8 +177,7 @@ class Remote(StationSource):
 
     def any_status(self) -> Status:
         """Also of a station that has not caught up."""
-        with self._reading() as client:
-            return self._page(client, "status", Status)
+        return self._get("status", Status)
 
     def go_on_without(self, name: str) -> Status:
         """Vouches that no disk of the two other stations is an old copy, and returns once they save."""
@@ -194,8 +190,7 @@ class Remote(StationSource):
         return status
 
     def users(self) -> list[User]:
-        with self._reading() as client:
-            return self._page(client, "users", list[User])
+        return self._get("users", list[User])
 
     def add_user(self, name: str, role: Role = "viewer") -> NewUser:
         return self._post("users", NewUser, name=name, role=role)
@@ -245,12 +240,6 @@ class Remote(StationSource):
         """In an outage, operators need whatever their station knows."""
         self._warn_of_stale()
         return response
-
-    def _get(self, path: str, kind: type[T], **query: int | str | None) -> T:
-        with self._reading() as client:
-            return self._page(
-                client, path, kind, **{key: each for key, each in query.items() if each is not None}
-            )
 
     def _post(self, path: str, kind: type[T], **body: object) -> T:
         headers = {"Content-Type": "application/json", "Idempotency-Key": secrets.token_hex(16)}

@@ -30,8 +30,9 @@ from oddspan.api.models import (
     Status,
 )
 from oddspan.api.periods import NEVER_MS, Rounds, Stretches, joined, parts_of
+from oddspan.api.served import decode
 from oddspan.api.times import unix_ms
-from oddspan.client import StationSource, decode
+from oddspan.client import StationSource
 from oddspan.errors import UserError
 from oddspan.exceedances.from_rounds import exceedances_of
 from oddspan.exports import tables

@@ -17,7 +17,7 @@ import numpy as np
 
 from oddspan.advice.lives import Lives, lives_of
 from oddspan.advice.rehearsal import Tariff, graph_of, rehearse, tariff_of
-from oddspan.log.decision import Decision
+from oddspan.log.decision import Decision, count_of
 from oddspan.mesh.boot import read_flash
 from oddspan.mesh.gateway.gateway import Gateway
 from oddspan.mesh.gateway.shifts import UPDATES_A_ROUND, GatewayFlash
@@ -171,7 +171,7 @@ def _trial(
 
 def _coverage(mesh: Site, decisions: list[Decision]) -> float:
     exact = [each for each in decisions if each.status in ("complete", "partial")]
-    heard = sum(mesh.sensors - sum(stop - start for start, stop in each.unreached) for each in exact)
+    heard = sum(mesh.sensors - count_of(each.unreached) for each in exact)
     return heard / len(decisions) / mesh.sensors
 
 

@@ -27,7 +27,7 @@ from oddspan.alarms.latch import Condition, LatchNews, Observation, OperatorStat
 from oddspan.alarms.stretches import common, is_among, marked, sensors_of, union, without
 from oddspan.alarms.tracks import PRESENT, Delays, Presence, Tracks
 from oddspan.detect.limits import FURTHEST, LIMIT_NAMES, LimitName
-from oddspan.log.decision import PEAKS, Decision, Ranges, members
+from oddspan.log.decision import PEAKS, Decision, Ranges, count_of, members
 from oddspan.log.values import values_of
 from oddspan.site.model import Site, ranges_of
 
@@ -106,7 +106,7 @@ class Incident(Struct, array_like=True):
         self.named, self.waiting, self.raised = _merged(self.named, self.waiting), {}, round
         if furthest := gravest([self.to_show, self.furthest], site):
             (self.shown, self.at_raising), self.latest, self.to_show = furthest, furthest[1], None
-        size = sum(stop - start for start, stop in self.sensors)
+        size = count_of(self.sensors)
         severity = absence_severity(size) + any(limit in WIDER for limit in self.named)
         excursion = StoredExcursion(self.channel, self.named, *newest)
         return Rise(self.alarm, self.sensors, None, severity, is_again, self.revision, excursion=excursion)
@@ -207,10 +207,10 @@ class LimitAlarms(Struct, omit_defaults=True):
 
     def crowded_out(self) -> Iterator[int]:
         """The sensors whose values may not come with a verdict's furthest. Small alarms' come first."""
-        if all(sum(b - a for a, b in own) <= FURTHEST for own in self.now.values()):
+        if all(count_of(own) <= FURTHEST for own in self.now.values()):
             return
         for beyond in sorted(
-            (each.beyond for each in self.incidents.values()), key=lambda own: sum(b - a for a, b in own)
+            (each.beyond for each in self.incidents.values()), key=lambda own: count_of(own)
         ):
             yield from members(beyond)
 

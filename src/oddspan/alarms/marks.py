@@ -24,7 +24,7 @@ from msgspec import Struct, field
 from oddspan.alarms.chronology import Placement
 from oddspan.alarms.stretches import is_among, union, without
 from oddspan.alarms.tracks import ABSENCES_TO_FORGET, RESTING_INSTANTS, SWEEP_INSTANTS, Delays
-from oddspan.log.decision import Ranges, ranges
+from oddspan.log.decision import Ranges, count_of, ranges
 from oddspan.site.model import Site
 
 LONG: Final = 2**31
@@ -412,7 +412,7 @@ def _take_late(
 def _sound(course: Course, sensor: int, at: Placement, rule: Delays, first: int, stop: int) -> int:
     count = 0
     for instants in at.chronology.covering(sensor, first, stop, rule.aspect):
-        count += sum(b - a for a, b in without([instants], course.forgotten))
+        count += count_of(without([instants], course.forgotten))
         if count >= rule.reach:
             return LONG
     return count

@@ -20,7 +20,7 @@ from oddspan.alarms.rules import LATCHED, Step, Tracker
 from oddspan.alarms.samples import under
 from oddspan.alarms.stretches import common, is_among, union, without
 from oddspan.api.models import ChangeKind
-from oddspan.log.decision import ChannelVerdict, Decision, Ranges, ranges
+from oddspan.log.decision import ChannelVerdict, Decision, Ranges, count_of, ranges
 from oddspan.site.model import Site
 
 ENDED_ALARMS: Final = 1024
@@ -473,5 +473,5 @@ def _without_sensors(round: Decision) -> Decision:
 
 
 def _who(sensors: Ranges, site: Site) -> str:
-    count = sum(stop - start for start, stop in sensors)
+    count = count_of(sensors)
     return site.names[sensors[0][0]] if count == 1 else f"{count:,} sensors"

@@ -39,7 +39,7 @@ from oddspan.alarms.stretches import (
 from oddspan.alarms.tracks import Tracks
 from oddspan.alarms.works import WorksSchedule
 from oddspan.api.models import AlarmKind
-from oddspan.log.decision import Decision, Ranges, members
+from oddspan.log.decision import Decision, Ranges, count_of, members
 from oddspan.site.load import Site
 
 LATCHED: Final[dict[AlarmKind, str]] = {
@@ -412,7 +412,7 @@ class Tracker(Struct, omit_defaults=True):
             new = AlarmId(kind, GROUP, self.round).unused(heed.is_taken)
             timers = absences.advanced(before, due, lasting, new, off)
             if sensors := sensors_by_alarm(timers).get(new):
-                severity = absence_severity(sum(stop - start for start, stop in sensors))
+                severity = absence_severity(count_of(sensors))
                 step.raised.append(Rise(new, sensors, None, severity, False, site.revision))
             self.timers[kind] = timers
             if not at.late:

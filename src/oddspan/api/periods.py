@@ -3,9 +3,11 @@
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
+from datetime import datetime
 from itertools import chain
 from typing import Final, NamedTuple, overload
 
+from oddspan.api.times import unix_ms
 from oddspan.log.database import BrokenStoreError, DamagedRecordError
 from oddspan.log.decision import ranges
 
@@ -136,6 +138,11 @@ class Stretches(Sequence[int]):
 
 
 Rounds = range | Stretches
+
+
+def period_ms(since: datetime | None, until: datetime | None) -> tuple[int, int]:
+    """Either end may be left open."""
+    return unix_ms(since) if since else -NEVER_MS, unix_ms(until) if until else NEVER_MS
 
 
 def joined(parts: Iterable[range]) -> Rounds:

@@ -10,7 +10,7 @@ import numpy as np
 from oddspan.api.long import GAP, Body, Items, Long, bracketed
 from oddspan.api.models import SensorRange
 from oddspan.detect.exact import Ints
-from oddspan.log.decision import Ranges
+from oddspan.log.decision import Ranges, count_of
 from oddspan.site.load import Site
 
 LONG_NAMES: Final = 1_000_000
@@ -33,7 +33,7 @@ class Rosters:
         if self._as_ranges:
             return self._ranges(sensors)
         items = partial(self._names, sensors)
-        if sum(stop - start for start, stop in sensors) <= LONG_NAMES:
+        if count_of(sensors) <= LONG_NAMES:
             return msgspec.Raw(b"".join(bracketed(items)))
         self._long.append(items)
         return GAP

@@ -7,7 +7,7 @@ from typing import Final, Protocol
 
 import msgspec
 
-from oddspan.errors import UserError
+from oddspan.api.served import decode
 from oddspan.log.calendar import Calendar, Dated
 from oddspan.log.decision import time_of
 from oddspan.log.record import RoundRecord
@@ -39,10 +39,7 @@ class _Dated(msgspec.Struct):
 
 def time_ms_of(served: bytes) -> int:
     """Of a round's JSON. Raises UserError."""
-    try:
-        return unix_ms(msgspec.json.decode(served, type=_Dated).time)
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
-        raise UserError(f"not a valid round: {error}") from None
+    return unix_ms(decode(served, _Dated, "round").time)
 
 
 def iso(time_ms: int) -> str:

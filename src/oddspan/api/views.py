@@ -17,7 +17,7 @@ from oddspan.api.rosters import Rosters
 from oddspan.api.times import Times
 from oddspan.detect import spans
 from oddspan.detect.limits import LimitName
-from oddspan.log.decision import ChannelVerdict, Decision, Ranges, members
+from oddspan.log.decision import ChannelVerdict, Decision, Ranges, count_of, members
 from oddspan.log.late import verdict_of
 from oddspan.log.record import Note, RoundRecord
 from oddspan.log.values import Value, values_of
@@ -120,7 +120,7 @@ class Views:
     def tally(self, entry: RoundRecord) -> bytes:
         decision = Decision.decode(entry.body, explained=False)
         outliers = sum(len(channel.threshold) for channel in decision.channels)
-        unreached = _count(self.under(decision.revision)._unreached(decision))
+        unreached = count_of(self.under(decision.revision)._unreached(decision))
         time = self._times.of_record(entry.round, decision.time_ms)
         return msgspec.json.encode(models.Tally(entry.round, time, decision.status, outliers, unreached))
 
@@ -191,7 +191,7 @@ class Views:
             site.interval_s,
             self.slow,
             site.side(True).round_seconds if site.has_sides else None,
-            _count(site.fed),
+            count_of(site.fed),
         )
 
     @cached_property
@@ -207,7 +207,7 @@ class Views:
     @property
     def sensors(self) -> int:
         """How many the roster has, without the relays."""
-        return _count(self._site.measuring)
+        return count_of(self._site.measuring)
 
     @property
     def channel_sensors(self) -> dict[str, int]:
@@ -389,7 +389,7 @@ class Views:
         names = [self._site.names[number] for number in islice(members(ranges), NAMED)]
         exact = len(ranges) <= most
         shown = ranges if exact else [ranges[index] for index in _sample(len(ranges), most)]
-        return models.SensorSet(_count(ranges), shown, exact, names)
+        return models.SensorSet(count_of(ranges), shown, exact, names)
 
     def _channel_view(self, decision: Decision, index: int) -> models.ChannelView:
         verdict = _verdict(decision, index)
@@ -475,10 +475,6 @@ def _without(these: Ranges, those: Ranges) -> Ranges:
         return these
     left = spans.without(*(np.array(each, np.int64) - (0, 1) for each in (these, those)))
     return [(low, high + 1) for low, high in left.tolist()]
-
-
-def _count(ranges: Ranges) -> int:
-    return sum(stop - start for start, stop in ranges)
 
 
 def _sample(size: int, most: int) -> list[int]:

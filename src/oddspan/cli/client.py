@@ -11,6 +11,7 @@ import typer
 
 from oddspan.cli.text import printable
 from oddspan.errors import UserError
+from oddspan.words import first_few
 
 if TYPE_CHECKING:
     from oddspan.api.models import Round
@@ -261,10 +262,9 @@ def _line(round: "Round", before: set[str], without_d: set[str]) -> str:
             parts.append(f"{name}: too few readings")
         elif round.status != "refused":
             new = [outlier.sensor for outlier in channel.threshold if outlier.sensor not in before]
-            more = f" and {len(new) - _NAMED:,} more" if len(new) > _NAMED else ""
             found = "no threshold" if name in without_d else f"{len(channel.threshold):,} beyond d"
             part = f"{name}: {found}"
-            part += f" (new: {', '.join(new[:_NAMED])}{more})" if new else ""
+            part += f" (new: {first_few(new, _NAMED)})" if new else ""
             part += "".join(f", first {top.sensor} at {top.distance:g}" for top in channel.top[:1])
             parts.append(part)
     for name, channel in round.channels.items():

@@ -10,6 +10,7 @@ import typer
 from oddspan.cli.client import Token
 from oddspan.cli.text import printable
 from oddspan.errors import UserError
+from oddspan.words import first_few
 
 if TYPE_CHECKING:
     from oddspan.api.models import Works
@@ -112,8 +113,7 @@ def end_works(
 
 
 def _line(works: "Works") -> str:
-    count, names = works.sensors.count, works.sensors.names[:_NAMED]
-    named = ", ".join(names) + (f" and {count - _NAMED:,} more" if count > _NAMED else "")
+    named = first_few(works.sensors.names, _NAMED, works.sensors.count)
     end = works.ended.time if works.ended else works.end
     period = f"from {works.start} until {end}" if works.start <= end else "called off"
     why = ": ".join(filter(None, [works.planned.operator, works.planned.comment]))

@@ -2,10 +2,11 @@
 
 from collections.abc import Mapping, Sequence
 
+from oddspan.words import first_few
+
 
 def listed(numbers: Sequence[int], names: Sequence[str] | Mapping[int, str], most: int = 6) -> str:
-    more = f" and {len(numbers) - most:,} more" if len(numbers) > most else ""
-    return ", ".join(names[number] for number in numbers[:most]) + more
+    return first_few([names[number] for number in numbers[:most]], most, len(numbers))
 
 
 def printable(text: str) -> str:

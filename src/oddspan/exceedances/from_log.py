@@ -26,7 +26,7 @@ from oddspan.exceedances.rule import (
     bits_of,
 )
 from oddspan.exceedances.shown import shown
-from oddspan.log.decision import Decision, has_breaches, ranges, time_of
+from oddspan.log.decision import Decision, count_of, has_breaches, ranges, time_of
 from oddspan.log.late import encoded_verdict, is_verdict, verdict_of
 from oddspan.log.values import value_columns
 from oddspan.site.due import slow_stretches
@@ -100,7 +100,7 @@ def _passings(verdict: Decision, site: Site) -> Iterator[Passing]:
     saved = cache(partial(value_columns, verdict))
     for channel, own in zip(site.channels, verdict.channels, strict=False):
         for limit, sensors, furthest in own.beyond:
-            if sum(stop - start for start, stop in sensors) > len(furthest):
+            if count_of(sensors) > len(furthest):
                 known, steps = saved()
                 is_beyond = np.searchsorted(np.ravel(sensors), known, "right") % 2 == 1
                 furthest = [*zip(known[is_beyond].tolist(), steps[is_beyond].tolist(), strict=True)]

@@ -11,6 +11,7 @@ import msgspec
 from oddspan.api.archive import ArchiveQuery
 from oddspan.api.models import ChannelValues, Histograms, Overview, Round, RoundValues, Verdict
 from oddspan.api.periods import NEVER_MS, stretches_in
+from oddspan.api.served import decode
 from oddspan.api.times import time_ms_of
 from oddspan.errors import UserError
 from oddspan.exports.tables import write_lines
@@ -104,7 +105,11 @@ class RunSource:
         return islice(self._lines("values"), wanted.start, wanted.stop, wanted.step)
 
     def histograms(self, wanted: range) -> Iterator[bytes]:
-        return (line for line in self._any_lines("histograms") if _histograms(line).round in wanted)
+        return (
+            line
+            for line in self._any_lines("histograms")
+            if decode(line, Histograms, "histogram").round in wanted
+        )
 
     def histories(self, sensor: str | None = None) -> Iterator[bytes]:
         return self._any_lines("histories")
@@ -173,10 +178,7 @@ class RoundsOnlySource(RunSource):
 
     def values(self, wanted: range) -> Iterator[bytes]:
         for line in islice(self.rounds(wanted), 0, None, wanted.step):
-            try:
-                round = msgspec.json.decode(line, type=Round)
-            except (msgspec.DecodeError, UnicodeDecodeError) as error:
-                raise UserError(f"not a valid round: {error}") from None
+            round = decode(line, Round)
             channels = {name: _listed_values(verdict) for name, verdict in round.channels.items()}
             yield msgspec.json.encode(RoundValues(round.round, round.time, channels))
 
@@ -187,13 +189,6 @@ class RoundsOnlySource(RunSource):
                 "which `export` reads. For the rest, run the site again"
             )
         return super()._lines(what)
-
-
-def _histograms(body: bytes) -> Histograms:
-    try:
-        return msgspec.json.decode(body, type=Histograms)
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
-        raise UserError(f"not a round's histograms: {error}") from None
 
 
 def _listed_values(verdict: Verdict) -> ChannelValues:
@@ -215,7 +210,8 @@ def write_run(source: ResultSource, folder: Path) -> None:
         "rounds": source.rounds(range(source.saved())),
         "values": source.values(range(source.saved())),
         "histograms": (
-            msgspec.json.encode(_histograms(each)) for each in source.histograms(range(source.saved()))
+            msgspec.json.encode(decode(each, Histograms, "histogram"))
+            for each in source.histograms(range(source.saved()))
         ),
         "events": source.events(),
         "alarms": source.alarms(),

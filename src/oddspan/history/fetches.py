@@ -11,7 +11,7 @@ from oddspan.alarms.events import Rise
 from oddspan.alarms.growth import WIDER
 from oddspan.alarms.stretches import common, is_among, without
 from oddspan.errors import DecodeError, UserError
-from oddspan.log.decision import Decision, members, ranges
+from oddspan.log.decision import Decision, count_of, members, ranges
 from oddspan.log.fetches import HISTORY, OPERATOR, SNAPSHOT, Pieces, Request, histories_of, snapshot_id
 from oddspan.log.values import sensors_with_values
 from oddspan.protocol.recorded import (
@@ -60,7 +60,7 @@ def snapshot_request(
 ) -> Request:
     """`site` is that round's. One that is too large gives the meshes around the sensor `near`."""
     sensors = site.side().measuring
-    if sum(stop - start for start, stop in sensors) > SNAPSHOT_SENSORS:
+    if count_of(sensors) > SNAPSHOT_SENSORS:
         if near is None or near >= site.sensors or (home := int(site.home_of([near])[0])) < 0:
             raise UserError(
                 f"a snapshot holds at most {SNAPSHOT_SENSORS:,} sensors, so on this site it needs `near`:"

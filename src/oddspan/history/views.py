@@ -34,7 +34,7 @@ from oddspan.history.episodes import (
 )
 from oddspan.history.index import AlarmIndex
 from oddspan.history.outlines import StoredOutline
-from oddspan.log.decision import Ranges, members
+from oddspan.log.decision import Ranges, count_of, members
 from oddspan.log.record import RoundRecord
 from oddspan.protocol.battery import LOW_PARTS, PARTS
 from oddspan.settings.schema import MAINS_MAH
@@ -88,7 +88,7 @@ class AlarmViews(Views):
             shelved=self._action(episode.shelved) if episode.shelved else None,
             actions=[self._action(deed) for deed in episode.deeds],
             settings=settings,
-            raised_for=sum(stop - start for start, stop in alarm.last_rise.sensors),
+            raised_for=count_of(alarm.last_rise.sensors),
             resettable=alarm.resettable,
             values=self._alarm_values(alarm),
             beyond_now=self._beyond_now(episode.incident) if episode.incident else None,
@@ -187,14 +187,14 @@ class AlarmViews(Views):
         if rise.excursion is None:
             return None
         _, sensors, shown, sample = rise.excursion
-        counts = {limit: sum(stop - start for start, stop in own) for limit, own in sensors.items()}
+        counts = {limit: count_of(own) for limit, own in sensors.items()}
         newest = self._named_reading((shown, sample) if shown is not None and sample else None)
         furthest = self._named_reading(alarm.furthest) or newest
         return models.Excursion(round, self._when(round, rise.time_ms), counts, furthest, newest)
 
     def _beyond_now(self, incident: Incident) -> models.BeyondNow:
         now = incident.now
-        counts = {limit: sum(stop - start for start, stop in own) for limit, own in now.items()}
+        counts = {limit: count_of(own) for limit, own in now.items()}
         sensors, furthest = union(*now.values()), incident.furthest
         named = self._named_reading(furthest if furthest and is_among(furthest[0], sensors) else None)
         return models.BeyondNow(self.under()._set(sensors, ALARM_RANGES), counts, named)
@@ -392,9 +392,7 @@ class AlarmViews(Views):
     def _fallen_silent(self, episodes: Episodes) -> list[tuple[int, int, int]]:
         """The unreached stretches, and since which round. An outage of all says nothing of any one sensor."""
         unreached = episodes.tracker.listed("unreached")
-        if sum(stop - start for start, stop, _ in unreached) < sum(
-            b - a for a, b in self._site.side().roster
-        ):
+        if sum(stop - start for start, stop, _ in unreached) < count_of(self._site.side().roster):
             return unreached
         outage = max(first for _, _, first in unreached)
         return [(start, stop, first) for start, stop, first in unreached if first < outage]

@@ -7,7 +7,7 @@ from typing import Final
 import numpy as np
 
 from oddspan.alarms.stretches import common
-from oddspan.log.decision import Decision, members
+from oddspan.log.decision import Decision, count_of, members
 from oddspan.protocol.life import LEAST_YEARS, TOO_EARLY, cautious_uc, hopeful_uc, is_too_short, life_words
 from oddspan.sim.outputs import MeterTotals, RadioRow
 from oddspan.site.alarming import warning_lines
@@ -36,9 +36,9 @@ def summarize(
         (fed if decision.fed else statuses)[decision.status] += 1
         played.add(decision.revision)
         measuring = history.sites[decision.revision].side(decision.fed).measuring
-        readings += sum(stop - start for start, stop in measuring)
+        readings += count_of(measuring)
         covered += decision.covered
-        unreached += sum(stop - start for start, stop in common(decision.unreached, measuring))
+        unreached += count_of(common(decision.unreached, measuring))
         for channel in decision.channels:
             flagged.update(outlier.sensor for outlier in channel.threshold)
             ranked.update(outlier.sensor for outlier in channel.top[:1])

@@ -337,6 +337,10 @@ def members(spans: Ranges) -> Iterator[int]:
         yield from range(start, stop)
 
 
+def count_of(spans: Iterable[tuple[int, int]]) -> int:
+    return sum(stop - start for start, stop in spans)
+
+
 def _write_origin(out: Writer, decision: Decision) -> None:
     out.number(decision.clock)
     out.signed(decision.tick_offset)

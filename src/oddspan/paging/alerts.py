@@ -7,6 +7,7 @@ from urllib.parse import quote
 from msgspec import Struct
 
 from oddspan.api.models import Alarm, Change, SensorDrift
+from oddspan.words import first_few
 
 Identity = frozenset[tuple[str, str]]
 
@@ -34,11 +35,6 @@ class Alert(Struct, rename="camel", omit_defaults=True):
     def identity(self) -> Identity:
         return frozenset(self.labels.items())
 
-    @property
-    def round(self) -> int:
-        """That of the rise which it tells of."""
-        return int(text) if (text := self.labels.get("round", "")).isdecimal() else 0
-
 
 def alert_of(alarm: Alarm | Change, cluster: dict[str, str], dashboard: str) -> Alert:
     """`cluster` has the labels that all its alerts bear. A `Change` is a rise that is not saved yet."""
@@ -50,8 +46,7 @@ def alert_of(alarm: Alarm | Change, cluster: dict[str, str], dashboard: str) -> 
             round, time = again.round, again.time
         reading = alarm.escalated.reading if alarm.escalated else reading
     sensors, place, newest = alarm.sensors, alarm.place, alarm.beyond.newest if alarm.beyond else None
-    names = ", ".join(sensors.names[:_NAMED])
-    names += f" and {sensors.count - _NAMED:,} more" if sensors.count > _NAMED else ""
+    names = first_few(sensors.names, _NAMED, sensors.count)
     shown = newest or reading
     unit = alarm.settings.unit if alarm.settings else ""
     value = f"{shown.value:.12g} {unit}".strip() if shown else ""

@@ -53,12 +53,6 @@ class Numerals:
     def proved(self) -> bool:
         return bool(self._stated) or any(use != "unclear" for use, _ in self._first)
 
-    @property
-    def decimal_mark(self) -> str | None:
-        """The one that is stated, or that the cells so far have shown."""
-        shown = [mark for use, mark in self._first if use == "decimal"]
-        return self._stated or (shown[0] if len(shown) == 1 else None)
-
     def unproved(self, even_in_csv: bool = False) -> str:
         """Once all is read: the doubt about a mark that nothing has shown to be decimal, if there is one.
 

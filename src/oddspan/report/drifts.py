@@ -38,9 +38,8 @@ def drift_plot(results: Results, drifts: list[SensorDrift], end: date) -> DriftP
         warmth = None if celsius is None else drift.per_kelvin * (celsius - drift.temperature)
         return None if warmth is None else value - drift.expected - warmth
 
-    xs = [(each - times[0]) / max(times[-1] - times[0], 1) for each in times]
     breaks = [at for at in range(1, len(times)) if times[at] - times[at - 1] > _DAY_S]
     allowed = drawn[0].allowed if drawn[0].value > drawn[0].expected else -drawn[0].allowed
     columns = [[departure(drift, each) for each in times] for drift in drawn]
     ticks = Axis(times, _DAY_S).ticks(times[0], times[-1])
-    return DriftPlot(drawn, plot(xs, breaks, columns, [allowed] * len(times)), ticks)
+    return DriftPlot(drawn, plot(times, breaks, columns, [allowed] * len(times)), ticks)

@@ -70,9 +70,8 @@ def _past(
 def _part(title: str, points: list[PastValue], step: int) -> PastPlot:
     axis = Axis([seconds(each.time) for each in points], 1)
     times = axis.places_s.tolist()
-    xs = [(each - times[0]) / max(times[-1] - times[0], 1) for each in times]
     breaks = [at for at, each in enumerate(points) if at and each.round - points[at - 1].round > step]
     values = [each.value for each in points]
     return PastPlot(
-        title, plot(xs, breaks, [values]), axis.ticks(times[0], times[-1]), (values[0], values[-1])
+        title, plot(times, breaks, [values]), axis.ticks(times[0], times[-1]), (values[0], values[-1])
     )

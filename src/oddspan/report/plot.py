@@ -54,12 +54,13 @@ class Axis:
 
 
 def plot(
-    xs: Sequence[float],
+    places_s: Sequence[float],
     breaks: Sequence[int],
     columns: Sequence[Sequence[float | None]],
     marks: Sequence[float | None] = (),
 ) -> Plot:
     """No line leads to the points at `breaks`. With `marks`, the scale holds those and 0."""
+    xs = [(each - places_s[0]) / max(places_s[-1] - places_s[0], 1) for each in places_s]
     known = [
         each for column in (*columns, marks, [0] if marks else []) for each in column if each is not None
     ]

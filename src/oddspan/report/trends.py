@@ -77,13 +77,14 @@ def trend_plot(
     breaks = [at for at in resumed if samples[at].round != samples[at - 1].round]
     axis = Axis([each.time_s for each in round_times], span.step * usual_s)
     times = axis.places_s.tolist()
-    xs = [(each - times[0]) / max(times[-1] - times[0], 1) for each in times]
     thresholds = [channel.threshold if channel else None for channel in channels]
     return TrendPlot(
         names,
         [(own[0], own[-1]) if own else None for own in known],
-        plot(xs, breaks, [[each.value if each else None for each in own] for own in series]),
-        plot(xs, breaks, [[each.distance if each else None for each in own] for own in series], thresholds),
+        plot(times, breaks, [[each.value if each else None for each in own] for own in series]),
+        plot(
+            times, breaks, [[each.distance if each else None for each in own] for own in series], thresholds
+        ),
         axis.ticks(times[0], times[-1]),
         span.step,
         unit,

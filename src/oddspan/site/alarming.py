@@ -14,6 +14,7 @@ from oddspan.detect.limits import LimitName, Limits
 from oddspan.readings.temperatures import RANGE_C
 from oddspan.settings.values import baselines
 from oddspan.site.model import Site
+from oddspan.words import first_few
 
 _NAMED: Final = 6
 
@@ -95,8 +96,7 @@ def cannot_alarm(criteria: Iterable[Criteria]) -> list[str]:
             hindered[each.obstacle].append(each.channel)
 
     def subject(names: list[str]) -> str:
-        listed = ", ".join(names[:_NAMED]) + (f" and {len(names) - _NAMED} more" if names[_NAMED:] else "")
-        channels = f"{'channel' if len(names) == 1 else 'channels'} {listed}"
+        channels = f"{'channel' if len(names) == 1 else 'channels'} {first_few(names, _NAMED)}"
         return f"this site ({channels})" if len(names) == len(read) else channels
 
     return [f"{subject(names)} cannot alarm on any reading: {why}" for why, names in hindered.items()] + [

@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 from oddspan.readings.roster import MAINS
 from oddspan.settings.schema import MAINS_MAH, Learning
 from oddspan.site.model import Channel, Site
+from oddspan.words import first_few
 
 NAMED: Final = 5
 """A line names so many nodes, and counts the rest."""
@@ -165,9 +166,8 @@ def _own_batteries(site: Site, sensors: Ints) -> NDArray[np.str_]:
 
 def _listing(kind: str, change: str, nodes: Ints, describe: Callable[[int], str]) -> Iterator[str]:
     if len(nodes):
-        more = f" and {len(nodes) - NAMED:,} more" if len(nodes) > NAMED else ""
-        named = ", ".join(map(describe, nodes[:NAMED].tolist()))
-        yield f"{len(nodes):,} {kind}{'s' * (len(nodes) > 1)} {change}: {named}{more}"
+        named = first_few([*map(describe, nodes[:NAMED].tolist())], NAMED, len(nodes))
+        yield f"{len(nodes):,} {kind}{'s' * (len(nodes) > 1)} {change}: {named}"
 
 
 def _by_hand(old: Site, new: Site) -> Iterator[str]:

@@ -45,9 +45,7 @@ class Excerpt(Site):
         self.own_mah = {
             at: whole.own_mah[n] for at, n in enumerate(self._nodes.tolist()) if n in whole.own_mah
         }
-        links = whole.links(self._nodes)
-        a, b, loss = links.where(np.isin(links.a, self._nodes) & np.isin(links.b, self._nodes))
-        self._links = Links(np.searchsorted(self._nodes, a), np.searchsorted(self._nodes, b), loss)
+        self._links = whole.links(self._nodes).among(self._nodes)
         self._home, self._raw_bytes = graph.cheapest_paths(self._links, self.sensors, 1)
 
     @property

@@ -19,6 +19,11 @@ class Links(NamedTuple):
     def touching(self, nodes: ArrayLike) -> "Links":
         return self.where(np.isin(self.a, nodes) | np.isin(self.b, nodes))
 
+    def among(self, nodes: NDArray[np.int64]) -> "Links":
+        """Those with both ends among these rising nodes, which then go by their indices."""
+        a, b, loss = self.where(np.isin(self.a, nodes) & np.isin(self.b, nodes))
+        return Links(np.searchsorted(nodes, a), np.searchsorted(nodes, b), loss)
+
 
 def hop_bytes(loss: NDArray[np.float64]) -> NDArray[np.float64]:
     """The expected air bytes for raw collection to carry one reading over one link."""

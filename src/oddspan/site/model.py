@@ -639,17 +639,14 @@ class Site(ABC):
         return Extent(*(max(1, round(float(count))) for count in counts))
 
     def _fewest_hops(self, nodes: NDArray[np.int64], links: Links) -> NDArray[np.float64]:
-        a, b, loss = links.where(np.isin(links.a, nodes) & np.isin(links.b, nodes))
-        among = Links(np.searchsorted(nodes, a), np.searchsorted(nodes, b), loss)
-        hops = search(among, np.ones(len(a)), len(nodes), np.flatnonzero(nodes >= self.sensors))[0]
+        among = links.among(nodes)
+        hops = search(among, np.ones(len(among.a)), len(nodes), np.flatnonzero(nodes >= self.sensors))[0]
         return np.where(np.isfinite(hops), hops, 0)
 
     def survey(self, gateway_row: int) -> Survey:
         gateway, own = self.sensors + gateway_row, self.members(gateway_row)
         nodes = self._widen(np.append(own, gateway), max(len(own), SURVEY_FOREIGN))
-        links = self.links(nodes)
-        links = links.where(np.isin(links.a, nodes) & np.isin(links.b, nodes))
-        a, b = np.searchsorted(nodes, links.a), np.searchsorted(nodes, links.b)
+        a, b, loss = self.links(nodes).among(nodes)
         rows, peers = np.concatenate([a, b]), np.concatenate([b, a])
         order = np.argsort(rows * len(nodes) + peers)
         channel = self.channels_of(nodes[:-1])
@@ -662,7 +659,7 @@ class Site(ABC):
             batteries=np.append(self.batteries(nodes[:-1]), 1),
             starts=np.append(0, np.cumsum(np.bincount(rows, minlength=len(nodes)))),
             peers=peers[order].astype(np.int32),
-            loss=np.tile(links.loss, 2)[order],
+            loss=np.tile(loss, 2)[order],
             row=gateway_row,
         )
 

@@ -32,12 +32,12 @@ def reach_of(site: Site) -> Connectivity:
     if isinstance(site, BridgeSite) and gateways > SPANS:
         sensors, gateways = sensors // gateways * SPANS, SPANS
     nodes = np.append(np.arange(sensors), site.sensors + np.arange(gateways))
-    links = site.links(nodes)
-    links = links.where((links.loss < 1) & np.isin(links.a, nodes) & np.isin(links.b, nodes))
+    links = site.links(nodes).among(nodes)
+    links = links.where(links.loss < 1)
     # One more node stands for the wires that join the gateways.
     root = len(nodes)
-    a = np.append(np.searchsorted(nodes, links.a), np.arange(sensors, root)).astype(np.int32)
-    b = np.append(np.searchsorted(nodes, links.b), np.full(gateways, root)).astype(np.int32)
+    a = np.append(links.a, np.arange(sensors, root)).astype(np.int32)
+    b = np.append(links.b, np.full(gateways, root)).astype(np.int32)
     a, b = np.append(a, b), np.append(b, a)
     graph = csr_array((np.ones(len(a)), (a, b)), (root + 1, root + 1))
     order, parent = depth_first_order(graph, root)
@@ -78,9 +78,9 @@ def most_loaded(site: Site) -> list[int]:
     So a neck shows wherever in the mesh it is.
     """
     nodes = site.typical_nodes()
-    links = site.links(nodes)
-    a, b, loss = links.where((links.loss < 1) & np.isin(links.a, nodes) & np.isin(links.b, nodes))
-    child, parent = np.searchsorted(nodes, [np.append(a, b), np.append(b, a)])
+    links = site.links(nodes).among(nodes)
+    a, b, loss = links.where(links.loss < 1)
+    child, parent = np.append(a, b), np.append(b, a)
     home, cost, hop = site.home_of(nodes), site.raw_bytes(nodes), hop_bytes(np.tile(loss, 2))
     good = (cost[parent] < cost[child]) & (cost[parent] + hop <= cost[child] + hop_bytes(np.array(0.0)) / 2)
     good &= home[child] == home[parent]
@@ -89,7 +89,7 @@ def most_loaded(site: Site) -> list[int]:
     upward = csr_array((part, (parent, child)), (len(nodes), len(nodes)))
     carried, passing = np.zeros(len(nodes)), np.ones(len(nodes))
     while passing.any():
-        carried, passing = carried + passing, upward @ passing
+        carried, passing = carried + passing, np.asarray(upward @ passing)
     sent, busiest = carried * np.bincount(child, part * hop, len(nodes)), np.zeros(site.gateways)
     np.maximum.at(busiest, home[home >= 0], sent[home >= 0])
     return [row for row in np.argsort(-busiest, kind="stable").tolist() if busiest[row]]

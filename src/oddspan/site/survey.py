@@ -39,6 +39,3 @@ class Survey:
     loss: NDArray[np.float64]
     row: int
     """The gateway's."""
-
-    def position(self, node: int) -> int:
-        return len(self.nodes) - 1 if node == self.gateway else int(np.searchsorted(self.nodes[:-1], node))

@@ -13,7 +13,7 @@ A longer delay lets lorries pass, and so lowers the heights. The shortest that g
 
 import math
 from bisect import bisect_left
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import cached_property
 from typing import Final, NamedTuple
@@ -151,14 +151,8 @@ def delays_within(site: Site, rounds: int, longest_s: float) -> list[int]:
     return sorted({site.alarms.on_rounds, *(each for each in DELAYS if each <= most)})
 
 
-def tune(
-    site: Site,
-    rounds: list[int],
-    sound: range | None = None,
-    delays: Sequence[int] = (),
-    longest_s: float = 0,
-) -> Advice:
-    """The `delays` rise. Without any it tries the site's, and those of up to `longest_s`."""
+def tune(site: Site, rounds: list[int], sound: range | None = None, longest_s: float = 0) -> Advice:
+    """It tries the site's delay, and those of up to `longest_s`."""
     spells = History.played(site).spells(range(rounds[-1] + 1))
     is_sound = np.array([number in sound for number in rounds]) if sound else None
     governed = [
@@ -169,7 +163,7 @@ def tune(
         for index, own in enumerate(_steps(site, spells, rounds))
     ]
     days = min((tuner.days for tuner in tuners if tuner.has_distances), default=0)
-    delays = delays or delays_within(site, round(days * DAY_S / site.interval_s), longest_s)
+    delays = delays_within(site, round(days * DAY_S / site.interval_s), longest_s)
     tried = {delay: [tuner.suggestion(delay) for tuner in tuners] for delay in delays}
     healthy = np.array([[each.healthy for each in tried[delay] if each] for delay in delays])
     delay = delays[int((healthy < DELAY_GAIN * healthy[-1]).all(axis=1).argmax())]

@@ -8,7 +8,7 @@ from typing import Final
 from oddspan.api.models import Absence, Absences
 from oddspan.api.trends import saved_entries
 from oddspan.history.index import AlarmIndex
-from oddspan.log.decision import Decision, members
+from oddspan.log.decision import Decision, count_of, members
 from oddspan.web.service import WebService
 
 MOST_SENSORS: Final = 1000
@@ -35,7 +35,7 @@ async def absences_in(station: WebService, round: int) -> Absences:
         sensors = islice(members(ranges), MOST_SENSORS)
         while some := list(islice(sensors, _AT_ONCE)):
             found[kind] += await station.ask(partial(look_up, kind, some))
-    whole = all(sum(stop - start for start, stop in ranges) <= MOST_SENSORS for ranges in lists.values())
+    whole = all(count_of(ranges) <= MOST_SENSORS for ranges in lists.values())
     return Absences(round, found["unreached"], found["no_reading"], whole)
 
 

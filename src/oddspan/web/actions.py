@@ -149,6 +149,12 @@ async def _outcome(station: WebService, note: Action) -> tuple[bytes, str | None
     return None
 
 
+async def known_sensor(station: WebService, name: str) -> int:
+    """Its number, though another station may only just have saved its revision."""
+    await station.know(name)
+    return await asyncio.to_thread(sensor_number, station, name)
+
+
 def sensor_number(station: WebService, name: str) -> int:
     """For worker threads. A retired sensor is found too."""
     site = station.backend.history().site

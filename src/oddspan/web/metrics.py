@@ -19,6 +19,7 @@ from oddspan.api.models import Batteries, Part, RoundStatus, RoundValues, RoundV
 from oddspan.history.index import AlarmIndex
 from oddspan.history.views import AlarmViews
 from oddspan.log.database import StoreError
+from oddspan.log.decision import count_of
 from oddspan.protocol.life import YEAR_S
 from oddspan.site.alarming import criteria_of
 from oddspan.web.service import WebService
@@ -73,9 +74,7 @@ async def exposition(station: WebService) -> bytes:
     )
     scrape.counter("fed_rounds", "The saved rounds of such channels", status.fed)
     scrape.gauge("round_seconds", "The length of a round", site.round_seconds)
-    scrape.gauge(
-        "sensors", "Sensors in the roster of the rounds", sum(b - a for a, b in site.side().measuring)
-    )
+    scrape.gauge("sensors", "Sensors in the roster of the rounds", count_of(site.side().measuring))
     scrape.gauge("revision", "The latest saved revision of the site", site.revision)
     uncompared = station.uncompared.warnings(site)
     able = {

@@ -13,8 +13,7 @@ from pydantic import Field
 from oddspan.alarms.notes import Act
 from oddspan.api.long import GAP, Long
 from oddspan.api.models import MOST_RESET, AlarmList, AlarmState, Change, Event, SensorHistory
-from oddspan.api.periods import NEVER_MS
-from oddspan.api.times import unix_ms
+from oddspan.api.periods import period_ms
 from oddspan.history.episodes import TimeWindow
 from oddspan.history.index import AlarmIndex
 from oddspan.web.actions import OUTDATED, UNKNOWN, Key, Signed, nonce_for, save_once, sensor_number
@@ -105,7 +104,7 @@ async def events(
     ] = 0,
 ) -> Response:
     """Every change of every alarm and of works, in order. Only an empty page means that there are no more."""
-    span_ms = unix_ms(since) if since else -NEVER_MS, unix_ms(until) if until else NEVER_MS
+    span_ms = period_ms(since, until)
     if sensor is not None:
         await station.know(sensor)
     if since or until:

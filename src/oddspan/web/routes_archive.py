@@ -8,8 +8,7 @@ from fastapi import APIRouter, Query, Response
 from fastapi.responses import StreamingResponse
 
 from oddspan.api.archive import ArchiveQuery, Form
-from oddspan.api.periods import NEVER_MS
-from oddspan.api.times import unix_ms
+from oddspan.api.periods import period_ms
 from oddspan.web.actions import UNKNOWN, sensor_number
 from oddspan.web.mistakes import Moment
 from oddspan.web.service import Station
@@ -47,7 +46,7 @@ async def archive(
     each sensor. The table of `gaps` has `sensor`, `time` and `reason`. In JSON, each row is an object.
     """
     station.require_serving()
-    span_ms = unix_ms(since) if since else -NEVER_MS, unix_ms(until) if until else NEVER_MS
+    span_ms = period_ms(since, until)
     query = ArchiveQuery(tuple(sensor or ()), channel, *span_ms, interval, form, compensated)
     await station.know(*query.sensors)
     await asyncio.to_thread(lambda: [sensor_number(station, name) for name in query.sensors])

@@ -5,8 +5,7 @@ from typing import Annotated
 from fastapi import APIRouter, Query, Response
 
 from oddspan.api.exceedances import Exceedance
-from oddspan.api.periods import NEVER_MS
-from oddspan.api.times import unix_ms
+from oddspan.api.periods import period_ms
 from oddspan.web.actions import UNKNOWN, sensor_number
 from oddspan.web.mistakes import Moment
 from oddspan.web.routes_rounds import MAX_PAGE
@@ -37,5 +36,5 @@ async def exceedances(
     def wanted(own_channel: str, sensors: int) -> bool:
         return channel in (None, own_channel) and (number is None or bool(sensors >> number & 1))
 
-    span_ms = unix_ms(since) if since else -NEVER_MS, unix_ms(until) if until else NEVER_MS
+    span_ms = period_ms(since, until)
     return answer(await station.exceedances.page(*span_ms, wanted, min(limit, MAX_PAGE), members))

@@ -18,7 +18,7 @@ from oddspan.log.fetches import HISTORY, OPERATOR, SNAPSHOT, Request, histories_
 from oddspan.protocol.recorded import recent_rounds
 from oddspan.site.model import Site
 from oddspan.web.access import Admitted
-from oddspan.web.actions import OUTDATED, UNKNOWN, Signed, saving, sensor_number
+from oddspan.web.actions import OUTDATED, UNKNOWN, Signed, known_sensor, saving
 from oddspan.web.service import Station, WebService, answer, catch_up_or_mark
 from oddspan.web.turns import in_turn
 
@@ -95,11 +95,6 @@ async def _ask(
     return request
 
 
-async def _sensor(station: WebService, name: str) -> int:
-    await station.know(name)
-    return await asyncio.to_thread(sensor_number, station, name)
-
-
 @router.get("/snapshots", response_model=list[Asked])
 async def snapshots(station: Station, offset: Offset = 0, limit: Limit = MOST_LISTED) -> Response:
     """The snapshots that have been asked for, the latest round first."""
@@ -131,7 +126,7 @@ async def snapshot_csv(station: Station, number: int) -> Response:
 @router.post("/snapshots", response_model=Snapshot, responses=OUTDATED)
 async def take_snapshot(station: Station, wish: SnapshotWish) -> Response:
     """Asks every sensor for its reading of a recent round. It answers once that request is saved."""
-    near = None if wish.near is None else await _sensor(station, wish.near)
+    near = None if wish.near is None else await known_sensor(station, wish.near)
 
     def make(decision: Decision, site: Site, newest: int) -> Request:
         return snapshot_request(decision, site, newest, near, station.backend.recorded)
@@ -153,14 +148,14 @@ async def histories(
     station: Station, name: str | None = None, offset: Offset = 0, limit: Limit = 10
 ) -> Response:
     """What has been fetched of one sensor's history, or of all. Each sensor's latest comes first."""
-    prefix = HISTORY if name is None else histories_of(await _sensor(station, name))
+    prefix = HISTORY if name is None else histories_of(await known_sensor(station, name))
     return answer(await _histories(station, prefix, _backwards(offset, limit)))
 
 
 @router.post("/histories", response_model=FetchedHistory, responses=OUTDATED)
 async def fetch_history(station: Station, wish: HistoryWish) -> Response:
     """Asks a sensor for its history up to a recent round. It answers once that request is saved."""
-    sensor = await _sensor(station, wish.name)
+    sensor = await known_sensor(station, wish.name)
     if not station.backend.recorded:
         raise HTTPException(409, "this site's sensors keep no history; its rounds hold all that is known")
 

@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import aclosing
 from dataclasses import replace
-from datetime import UTC, datetime
+from datetime import datetime
 from functools import cache, partial
 from typing import Annotated, Any, Final
 
@@ -23,7 +23,7 @@ from oddspan.api.models import (
     Tally,
 )
 from oddspan.api.periods import NEVER_MS
-from oddspan.api.times import unix_ms
+from oddspan.api.times import iso, unix_ms
 from oddspan.log.late import fed_id
 from oddspan.log.record import Note
 from oddspan.web.access import is_still_admitted
@@ -52,7 +52,7 @@ class EventStream(StreamingResponse):
 async def status(station: Station) -> Response:
     """This station's view of the cluster. It answers even before it has caught up."""
     now_ms = station.now_ms()
-    now = None if now_ms is None else f"{datetime.fromtimestamp(now_ms / 1000, UTC):%Y-%m-%dT%H:%M:%SZ}"
+    now = None if now_ms is None else iso(now_ms)
     cannot_alarm = *station.views.cannot_alarm, *station.uncompared.warnings(station.backend.site).values()
     lag_s = station.alerting.timekeeper.lag_ms / 1000
     status = replace(

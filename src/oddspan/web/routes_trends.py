@@ -8,13 +8,12 @@ from fastapi import APIRouter, HTTPException, Query, Response
 
 from oddspan.alarms.notes import Pin
 from oddspan.api.models import PinChange, RoundsOutline, RoundValues, SensorValue, Trend, Watched
-from oddspan.api.periods import NEVER_MS
-from oddspan.api.times import unix_ms
+from oddspan.api.periods import period_ms
 from oddspan.api.trends import POINTS, saved_entries
 from oddspan.history.index import AlarmIndex
 from oddspan.history.outlines import StoredOutline
 from oddspan.log.decision import ranges
-from oddspan.web.actions import UNKNOWN, Key, Signed, nonce_for, save_once, sensor_number
+from oddspan.web.actions import UNKNOWN, Key, Signed, known_sensor, nonce_for, save_once, sensor_number
 from oddspan.web.mistakes import Moment
 from oddspan.web.pages import JsonPage
 from oddspan.web.routes_alarms import Number
@@ -83,14 +82,13 @@ async def sensor_values(
     until: Annotated[Moment | None, Query(description="Not included")] = None,
 ) -> Response:
     """One sensor's saved values, in order. Only an empty page means that there are no more."""
-    await station.know(name)
-    sensor = await asyncio.to_thread(sensor_number, station, name)
+    sensor = await known_sensor(station, name)
 
     async def page() -> list[SensorValue]:
         valued = await station.ask(lambda index: index.rounds_with_values(sensor, after + 1))
         saved, values = station.watch.rounds, station.sensor_values
         await values.take_late()
-        span_ms = unix_ms(since) if since else -NEVER_MS, unix_ms(until) if until else NEVER_MS
+        span_ms = period_ms(since, until)
         spans = [(0, values.rounds)]
         if since or until:
             period = await asyncio.to_thread(station.periods.find, saved, *span_ms)
@@ -147,8 +145,7 @@ async def pins(station: Station, offset: Number = 0, limit: Limit = 100) -> Resp
 @router.post("/sensor/pin", response_model=list[Watched], responses=UNKNOWN)
 async def pin(station: Station, request: Pinning, idempotency_key: Key = None) -> Response:
     """Pins a sensor to the watch list, or unpins it, and answers once that is saved."""
-    await station.know(request.name)
-    sensor = await asyncio.to_thread(sensor_number, station, request.name)
+    sensor = await known_sensor(station, request.name)
     note = Pin(nonce_for(idempotency_key), sensor, request.pinned, request.operator, request.comment)
 
     async def check() -> None:

@@ -26,6 +26,7 @@ from oddspan.log.late import verdict_of
 from oddspan.log.values import sensors_with_values
 from oddspan.site.due import slow_stretches
 from oddspan.site.model import Site
+from oddspan.words import first_few
 
 _INTERVALS: Final = 3
 """Of a channel's slowest sensor. An outage that takes one of its readings leaves a shorter wait than this."""
@@ -72,10 +73,8 @@ class UncomparedSensors:
                 and site.channel_of[sensor] == index
             ]
             if names:
-                listed = ", ".join(names[:_NAMED])
-                more = f" and {len(names) - _NAMED:,} more" if names[_NAMED:] else ""
                 found[channel.name] = (
-                    f"channel {channel.name} cannot alarm by its threshold on {listed}{more}: "
+                    f"channel {channel.name} cannot alarm by its threshold on {first_few(names, _NAMED)}: "
                     "their latest readings were all in rounds with too few readings to compare. "
                     f"Have more than k = {channel.k} of its sensors record at the same times"
                 )
