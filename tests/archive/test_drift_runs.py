@@ -11,7 +11,7 @@ from harness.archives import FIRST_BLOCK, time_of
 from harness.creeping import CHANNELS, FIRST_DAY, damaged_months, rising_day, sound_months
 from harness.processes import kill, until
 from harness.sites import write_site
-from oddspan.cli import tuning
+from oddspan.cli import calibration
 from oddspan.site.load import load_site
 
 
@@ -47,7 +47,7 @@ def test_calibrate_makes_no_baseline_of_a_level_that_has_an_active_drift_alarm(t
     oddspan.run(folder := recorded_site(tmp_path / "site", months), tmp_path / "out", no_radio=True)
 
     def fitted(**period):
-        tuning.calibrate(folder, out := tmp_path / "fitted.csv", source=str(tmp_path / "out"), **period)
+        calibration.calibrate(folder, out := tmp_path / "fitted.csv", source=str(tmp_path / "out"), **period)
         return [bool(each) for each in pl.read_csv(out)["zero"]], capsys.readouterr().out
 
     has_zero, said = fitted()

@@ -10,7 +10,7 @@ from harness.processes import oddspan
 from harness.sites import edit_site, with_cells
 from harness.warm_hangers import Hangers
 from oddspan import Results
-from oddspan.cli import tuning
+from oddspan.cli import calibration
 from oddspan.errors import UserError
 from oddspan.launch.backtest import backtest
 from oddspan.site.learning import MOST_MEDIANS, Learner, read_line
@@ -32,7 +32,7 @@ def learning(folder, who, opened=0):
 
 
 def fitted(folder, out):
-    tuning.calibrate(folder, folder / "sensors.csv", source=str(out))
+    calibration.calibrate(folder, folder / "sensors.csv", source=str(out))
     return load_site(folder)
 
 

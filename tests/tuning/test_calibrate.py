@@ -9,7 +9,7 @@ import pytest
 from harness.sites import edit_site, with_cells
 from harness.warm_hangers import Hangers
 from oddspan import Results
-from oddspan.cli import tuning
+from oddspan.cli import calibration, tuning
 from oddspan.errors import UserError
 from oddspan.launch.backtest import backtest
 from oddspan.site.load import load_site
@@ -25,7 +25,7 @@ def calibrated(tmp_path, capsys):
     def run(hangers, **options):
         if hangers:
             hangers.write(tmp_path)
-        tuning.calibrate(tmp_path, tmp_path / "sensors.csv", **options)
+        calibration.calibrate(tmp_path, tmp_path / "sensors.csv", **options)
         return load_site(tmp_path), capsys.readouterr().out
 
     return run
@@ -205,7 +205,7 @@ def test_the_roster_keeps_its_other_columns_and_channels_however_it_was_saved(si
     toml = clean["site.toml"] + '[readings]\nencoding = "windows-1252"\n'
     files = {name: clean[name.replace("_", ".")].encode("cp1252") for name in ("links_csv", "readings_csv")}
     site = site_with(sensors_csv=sensors.encode("cp1252"), site_toml=toml, **files)
-    tuning.calibrate(site.folder, site.folder / "sensors.csv", channel=["Strain"])
+    calibration.calibrate(site.folder, site.folder / "sensors.csv", channel=["Strain"])
     assert (site.folder / "sensors.csv").read_text(encoding="utf-8-sig").splitlines() == [
         "Gauges",
         "sensor,channel,x,y,z,zero,per_kelvin,Serial,",
@@ -217,7 +217,7 @@ def test_the_roster_keeps_its_other_columns_and_channels_however_it_was_saved(si
     ]
     assert load_site(site.folder).names == site.names
     with pytest.raises(UserError, match="did you mean 'strain'"):
-        tuning.calibrate(site.folder, tmp_path / "out.csv", channel=["stran"])
+        calibration.calibrate(site.folder, tmp_path / "out.csv", channel=["stran"])
 
 
 def test_a_crack_stands_out_between_two_populations_and_sound_channels_seldom_have_one_that_does():
@@ -231,7 +231,7 @@ def test_a_crack_stands_out_between_two_populations_and_sound_channels_seldom_ha
 def test_settings_from_spring_find_small_damage_in_summer_and_nothing_else(tmp_path):
     spring, summer, hangers = tmp_path / "spring", tmp_path / "summer", Hangers(mean_celsius=24, weather=1)
     Hangers().write(spring)
-    tuning.calibrate(spring, spring / "sensors.csv")
+    calibration.calibrate(spring, spring / "sensors.csv")
     tuning.tune(spring, out=spring / "site.toml")
     hangers.strain[700:, 11] -= 16
     hangers.strain[700:, 30] = hangers.strain[700, 30]

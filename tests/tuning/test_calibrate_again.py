@@ -4,7 +4,7 @@ import numpy as np
 
 from harness.downloads import write_download
 from harness.sites import edit_site, with_cells
-from oddspan.cli import tuning
+from oddspan.cli import calibration
 from oddspan.site.load import load_site
 from oddspan.tuning.calibrate import stops_of
 
@@ -27,7 +27,7 @@ def test_every_calibration_in_place_knows_which_gauge_a_revision_has_replaced(tm
     edit_site(tmp_path, tmp_path, sensors=with_cells("zero", A=-1.5))
     edit_site(tmp_path, tmp_path / "revisions/6", sensors=with_cells("zero", A=-1.5, C=500))
     for _ in range(3):
-        tuning.calibrate(tmp_path, tmp_path / "sensors.csv")
+        calibration.calibrate(tmp_path, tmp_path / "sensors.csv")
         assert stops() == [20, 20, 6] and load_site(tmp_path).zero.tolist() == [5, 5, 5]
     assert not any("not read" in notice for notice in load_site(tmp_path).check())
     edit_site(tmp_path, tmp_path / "revisions/9", sensors=with_cells("zero", A=5, B=0, C=500))

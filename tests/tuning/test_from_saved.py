@@ -6,7 +6,7 @@ import pytest
 from harness.sites import edit_site, with_cells
 from harness.warm_hangers import Hangers
 from oddspan import Results, UserError
-from oddspan.cli import tuning
+from oddspan.cli import calibration, tuning
 from oddspan.launch.backtest import backtest
 from oddspan.site.load import load_site
 
@@ -41,7 +41,7 @@ def errors(site, hangers):
 
 def test_calibrate_fits_the_archive(tmp_path, hangers, capsys):
     source, mesh = played(hangers, tmp_path)
-    tuning.calibrate(mesh, mesh / "sensors.csv", source=source)
+    calibration.calibrate(mesh, mesh / "sensors.csv", source=source)
     site = load_site(mesh, live=True)
     assert (
         "Fitted to the archive's medians from 2027-01-01 00:00 to 2027-01-03 16:00 UTC"
@@ -54,11 +54,11 @@ def test_calibrate_fits_the_archive(tmp_path, hangers, capsys):
 def test_calibrate_keeps_to_the_sound_dates(tmp_path, hangers):
     hangers.strain[720:, 3] -= 200
     source, mesh = played(hangers, tmp_path)
-    tuning.calibrate(mesh, mesh / "sensors.csv", source=source, sound_to="2027-01-01")
+    calibration.calibrate(mesh, mesh / "sensors.csv", source=source, sound_to="2027-01-01")
     assert errors(load_site(mesh, live=True), hangers).max() < 2
     for start, cause in ("12", "by dates"), ("2027-02-01", "comes before"):
         with pytest.raises(UserError, match=cause):
-            tuning.calibrate(mesh, mesh / "sensors.csv", source=source, sound_from=start)
+            calibration.calibrate(mesh, mesh / "sensors.csv", source=source, sound_from=start)
 
 
 def test_a_replaced_gauge_is_fitted_to_its_own_medians_alone(tmp_path, hangers):
@@ -70,7 +70,7 @@ def test_a_replaced_gauge_is_fitted_to_its_own_medians_alone(tmp_path, hangers):
         tmp_path / "site", tmp_path / "site/revisions/1200", sensors=with_cells("zero", S7=1), toml=slower
     )
     source, mesh = played(hangers, tmp_path)
-    tuning.calibrate(mesh, mesh / "sensors.csv", source=source)
+    calibration.calibrate(mesh, mesh / "sensors.csv", source=source)
     assert errors(load_site(mesh, live=True), hangers).max() < 2
 
 

@@ -5,7 +5,7 @@ import pytest
 
 from harness.sites import random_site
 from oddspan.alarms.rules import Tracker
-from oddspan.cli import sites, tuning
+from oddspan.cli import calibration, sites, tuning
 from oddspan.detect.distances import distance_table, least_rise
 from oddspan.detect.exact import StepOutlier, distances
 from oddspan.errors import UserError
@@ -168,7 +168,7 @@ def test_advice_overwrites_no_other_file_of_the_site(tmp_path):
     with pytest.raises(UserError, match="is the site's readings"):
         tuning.tune(tmp_path, out=tmp_path / "readings.csv")
     with pytest.raises(UserError, match="is a folder"):
-        tuning.calibrate(tmp_path, out=tmp_path)
+        calibration.calibrate(tmp_path, out=tmp_path)
 
 
 def test_lone_spikes_do_not_raise_the_suggestion(tmp_path):

@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 from oddspan import Results
-from oddspan.cli import tuning
+from oddspan.cli import calibration, tuning
 from oddspan.launch.backtest import backtest
 from oddspan.log.decision import members
 from oddspan.site.load import load_site
@@ -227,7 +227,7 @@ def test_tuned_limits_do_not_outlast_baselines_of_the_same_kind(tmp_path, tuned)
     toml = tmp_path / "site.toml"
     toml.write_text(re.sub(r"high_high = \S+", "high_high = 9000", toml.read_text(), count=1))
     assert "high_high = 9000, which --out keeps" in tuned()[0]
-    tuning.calibrate(tmp_path, tmp_path / "sensors.csv")
+    calibration.calibrate(tmp_path, tmp_path / "sensors.csv")
     assert "high_high = 9000, which --out keeps" in tuned(rounds=10)[0]
     assert "It raises no alarm" in tuned()[0] and "high = 604" not in toml.read_text()
 
@@ -236,7 +236,7 @@ def test_limits_that_a_second_calibration_outdates_are_dropped_for_their_baselin
     write(tmp_path, noise(DAY) + 600)
     write_roster(tmp_path, H3=1)
     tuned()
-    tuning.calibrate(tmp_path, tmp_path / "sensors.csv")
+    calibration.calibrate(tmp_path, tmp_path / "sensors.csv")
     assert re.search("--out drops .*: their comments say that they were for other baselines", tuned()[0])
 
 
@@ -248,7 +248,7 @@ def test_a_limit_that_was_edited_by_hand_is_kept_though_it_has_tune_s_comment(tm
     toml.write_text(re.sub(r"\nlow = \S+", edited := "\nlow = -4.1", toml.read_text(), count=1))
     tuned()
     assert edited in toml.read_text()
-    tuning.calibrate(tmp_path, tmp_path / "sensors.csv")
+    calibration.calibrate(tmp_path, tmp_path / "sensors.csv")
     tuned()
     assert edited in toml.read_text()
 
@@ -259,7 +259,7 @@ def test_a_limit_that_the_last_release_tuned_is_replaced_though_its_comment_has_
     tuned()
     toml = tmp_path / "site.toml"
     toml.write_text(re.sub(r"(# by oddspan tune.*): \S+", r"\1", toml.read_text()))
-    tuning.calibrate(tmp_path, tmp_path / "sensors.csv")
+    calibration.calibrate(tmp_path, tmp_path / "sensors.csv")
     assert "--out drops" in tuned()[0]
 
 

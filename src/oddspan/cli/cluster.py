@@ -4,7 +4,7 @@ import ipaddress
 import os
 import signal
 import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from enum import StrEnum
 from pathlib import Path
@@ -13,6 +13,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from oddspan.cli.client import watch
+from oddspan.cli.progress import playing
 from oddspan.cli.sites import SiteFolder
 from oddspan.cli.text import printable
 from oddspan.errors import LastingError, UserError
@@ -136,7 +137,7 @@ def run(
     if rounds is not None and rounds > loaded.rounds:
         _tell(f"Note: the readings end after {loaded.rounds:,} rounds")
     rounds = min(rounds or loaded.rounds, loaded.rounds)
-    with _progress(rounds) as progress:
+    with playing(rounds) as progress:
         if no_radio:
             summary = backtest(loaded, out, rounds, progress)
         else:
@@ -384,28 +385,3 @@ def _serving(site_folder: Path, folder: Path, options: "UpOptions") -> Iterator[
             print(f"Add /#token=TOKEN to that, with the token in {Path(cluster.keys, 'token')}")
         print("Press Ctrl-C to stop.", flush=True)
         yield cluster
-
-
-@contextmanager
-def _progress(rounds: int) -> Iterator[Callable[[int], None]]:
-    """A bar on a terminal, and in a log a line for each tenth."""
-    if sys.stderr.isatty():
-        from rich.console import Console
-        from rich.progress import MofNCompleteColumn, Progress
-
-        columns = (*Progress.get_default_columns(), MofNCompleteColumn())
-        with Progress(*columns, console=Console(stderr=True), transient=True, refresh_per_second=4) as bar:
-            task = bar.add_task("Playing", total=rounds)
-            yield lambda saved: bar.update(
-                task, completed=saved, description="Playing" if saved < rounds else "Writing"
-            )
-        return
-    shown = 0
-
-    def note(saved: int) -> None:
-        nonlocal shown
-        if 10 * saved // rounds > shown:
-            shown = 10 * saved // rounds
-            _tell(f"{saved:,} of {rounds:,} rounds saved")
-
-    yield note

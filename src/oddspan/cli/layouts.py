@@ -4,15 +4,13 @@ import csv
 import math
 import shlex
 import sys
-import time
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
 from itertools import count
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Final
 
 import typer
 
+from oddspan.cli.progress import steps
 from oddspan.cli.text import listed
 from oddspan.errors import UserError
 
@@ -23,7 +21,6 @@ if TYPE_CHECKING:
     from oddspan.site.model import Site
 
 _NAMED: Final = 5
-_QUIET_S: Final = 10
 _KINDS: Final = {"gateways": "More gateways", "power": "Mains power", "relays": "More relays"}
 
 
@@ -65,7 +62,7 @@ def _tried(site: "Site") -> list["MeshTrial"]:
     if wired := wired_gateways(site):
         named = listed([site.sensors + row for row in wired], site.names)
         print(f"No trial is played for {named}: direct links that lose nothing are wires.")
-    with _progress("Planning a trial") as show:
+    with steps("Planning a trial") as show:
         return trials_of(site, show)
 
 
@@ -94,24 +91,6 @@ def _rounded_up(mah: float) -> int:
     return math.ceil(mah / 100) * 100
 
 
-@contextmanager
-def _progress(first: str) -> Iterator[Callable[[str], None]]:
-    """Shows each step. Without a terminal it prints one now and then."""
-    from rich.console import Console
-
-    console, shown = Console(stderr=True), time.monotonic()
-
-    def show(step: str) -> None:
-        nonlocal shown
-        status.update(step)
-        if not console.is_terminal and time.monotonic() > shown + _QUIET_S:
-            shown = time.monotonic()
-            console.print(step, markup=False)
-
-    with console.status(first) as status:
-        yield show
-
-
 def advise(
     folder: Annotated[Path, typer.Argument(metavar="SITE", help="The site's folder.", show_default=False)],
     years: Annotated[float, typer.Option(min=0.01, max=100, help="How long every battery should last.")] = 3,
@@ -136,7 +115,7 @@ def advise(
         raise UserError(f"{out} exists already; name a new or empty folder")
     if math.isnan(years):
         raise UserError("--years must be a number")
-    with _progress("Reading the site"):
+    with steps("Reading the site"):
         site = load_site(folder, need_readings=False)
         if not isinstance(site, TableSite):
             raise UserError(
@@ -153,7 +132,7 @@ def advise(
     if not (trials := _tried(joined)):
         raise UserError(f"{folder} has no mesh to advise on")
     out.mkdir(parents=True, exist_ok=True)
-    with _progress("Trying remedies") as show:
+    with steps("Trying remedies") as show:
         adviser = Adviser(joined, trials, show)
         start, now = adviser.judged(joined), adviser.judged(site)
         _describe(joined, trials, start.lives)

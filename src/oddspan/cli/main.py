@@ -11,6 +11,7 @@ import typer
 
 from oddspan.cli import (
     alarms,
+    calibration,
     client,
     cluster,
     feed,
@@ -39,7 +40,7 @@ COMMANDS: Final[dict[str, list[Callable[..., None]]]] = {
         layouts.advise,
         sites.import_toa5,
         sources.add_source,
-        tuning.calibrate,
+        calibration.calibrate,
         tuning.tune,
     ],
     "Read results": [client.watch, client.export, client.report, snapshots.snapshot],

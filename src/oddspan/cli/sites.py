@@ -7,6 +7,7 @@ from typing import Annotated
 import typer
 
 from oddspan.cli.layouts import predict
+from oddspan.cli.progress import spinner
 from oddspan.errors import UserError
 from oddspan.settings import limits
 
@@ -32,7 +33,6 @@ def new(
     ] = True,
 ) -> None:
     """Write the Tessaly Strait Crossing as a site to start from."""
-    from rich.console import Console
 
     from oddspan.settings.schema import Bridge
     from oddspan.site.bridge.write import write_generated, write_tables
@@ -42,7 +42,7 @@ def new(
     if generated:
         write_generated(folder, Bridge(spans, sensors, rounds, seed, baselines), by_member=True)
     else:
-        with Console(stderr=True).status("Writing the tables"):
+        with spinner("Writing the tables"):
             write_tables(folder, Bridge(spans, sensors, rounds or 120, seed, baselines), by_member=True)
     files = ", ".join(sorted(path.name for path in folder.iterdir()))
     print(f"Wrote {spans * sensors:,} sensors to {folder}: {files}")
@@ -59,7 +59,6 @@ def check(
 ) -> None:
     """Read a whole site, describe it or name its first fault, and predict its batteries' life."""
     import numpy as np
-    from rich.console import Console
 
     from oddspan.readings.roster import some
     from oddspan.site.alarming import warning_lines
@@ -69,7 +68,7 @@ def check(
 
     if quick and lives:
         raise UserError("--quick leaves out the prediction that --lives writes; give only one")
-    with Console(stderr=True).status("Reading the site"):
+    with spinner("Reading the site"):
         site = load_site(folder, need_readings=False)
         notices, reach = site.check(), reach_of(site)
         history = History.played(site)
@@ -137,7 +136,6 @@ def import_toa5(
     ] = None,
 ) -> None:
     """Turn Campbell TOA5 logger files into a site's readings."""
-    from rich.console import Console
 
     from oddspan.downloads import toa5
     from oddspan.site.alarming import warning_lines
@@ -145,7 +143,7 @@ def import_toa5(
 
     if every is not None and math.isnan(every):
         raise UserError("--every must be a number of seconds")
-    with Console(stderr=True).status("Reading the logger files"):
+    with spinner("Reading the logger files"):
         report = toa5.import_toa5(
             folder,
             files,

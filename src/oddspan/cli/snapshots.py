@@ -8,6 +8,7 @@ import typer
 
 from oddspan.cli.client import Token
 from oddspan.cli.operate import Comment, Operator
+from oddspan.cli.progress import bar
 from oddspan.cli.text import printable
 from oddspan.errors import UserError
 
@@ -31,9 +32,6 @@ def snapshot(
     token: Token = None,
 ) -> None:
     """Fetch every sensor's reading of a recent round, or write out a snapshot that is saved."""
-    from rich.console import Console
-    from rich.progress import MofNCompleteColumn, Progress
-
     from oddspan.cli.target import target
     from oddspan.exports.snapshot_table import as_csv
     from oddspan.remote import Remote
@@ -41,16 +39,14 @@ def snapshot(
 
     if out.suffix.lower() != ".csv":
         raise UserError(f"a snapshot is written as CSV, so {out} must end in .csv")
-    station, console = Remote(url, token), Console(stderr=True)
+    station = Remote(url, token)
     with written_whole(target(out, url)) as scratch:
         asked = station.take_snapshot(round, near=near, operator=operator, comment=comment)
         if asked.state == "fetching":
             print(f"Fetching round {asked.round}. The cluster goes on if you stop this.", file=sys.stderr)
-        columns = *Progress.get_default_columns()[:2], MofNCompleteColumn()
-        with Progress(*columns, console=console, transient=True, disable=not console.is_terminal) as bar:
-            task = bar.add_task("Sensors", total=asked.sensors)
+        with bar("Sensors") as show:
             taken = station.await_snapshot(
-                asked.round, lambda now: bar.update(task, completed=now.sensors - now.pending)
+                asked.round, lambda now: show(now.sensors - now.pending, now.sensors)
             )
         scratch.write_bytes(as_csv(taken))
     for line in _summary(taken, out):

@@ -2,12 +2,13 @@
 
 import signal
 import sys
-from collections.abc import Callable, Iterator
-from contextlib import closing, contextmanager
+from contextlib import closing
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
+
+from oddspan.cli.progress import bar
 
 if TYPE_CHECKING:
     from oddspan.log.record import LogHead
@@ -19,7 +20,7 @@ def verify(folder: Folder) -> None:
     """Check every saved round and note against the hash chain. Exits with 1 if anything is damaged."""
     from oddspan.log import tools
 
-    with _progress("Checking") as progress:
+    with bar("Checking") as progress:
         findings = tools.verify(folder, progress)
     if findings.faults:
         print(f"{folder} is damaged:", *findings.faults, sep="\n  ")
@@ -39,7 +40,7 @@ def backup(
     from oddspan.log import database, tools
 
     signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))  # It then deletes its half copy.
-    with _progress("Copying and checking") as progress:
+    with bar("Copying and checking") as progress:
         saved = tools.backup(folder, target, progress)
         snapshot.copy(folder, target)
         for cache in register.FILE, archive.FILE:
@@ -93,14 +94,3 @@ def replace_station(
 def _contents(saved: "LogHead") -> str:
     last = f"; round {saved.rounds - 1} has the digest {saved.round_digest.hex()}" if saved.rounds else ""
     return f"{saved.rounds:,} rounds and {saved.notes:,} notes{last}"
-
-
-@contextmanager
-def _progress(title: str) -> Iterator[Callable[[int, int], None]]:
-    from rich.console import Console
-    from rich.progress import Progress
-
-    console = Console(stderr=True)
-    with Progress(console=console, transient=True, disable=not console.is_terminal) as bar:
-        task = bar.add_task(title, total=None)
-        yield lambda done, total: bar.update(task, completed=done, total=total)
