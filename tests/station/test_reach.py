@@ -5,6 +5,7 @@ from datetime import UTC, datetime
 import pytest
 from msgspec import structs
 
+from harness.interleaving import interleavings
 from harness.log.stations import Stations
 from harness.sites import edit_site, random_site
 from harness.station.port import ROUND, answer, connect, port_server_for, report, revised, tell, wired
@@ -290,6 +291,20 @@ def test_a_retired_gateway_s_program_ends_no_round_while_a_station_is_away(histo
         assert report(port_server, 1, 30 * number, number * ROUND, revision=1)[1] == []
     assert "a station that is away" in port_server.standstill
     assert len(report(port_server, 0, 121, 4 * ROUND + 100, revision=1)[1]) == 4
+
+
+def test_the_cause_of_a_standstill_can_be_read_while_a_gateway_connects(history):
+    """The station's status asks for it on another thread, and a failure there ends the station."""
+
+    def prepare():
+        port_server = wired(history)
+        port_server.follow_log(0, 0, True)
+        port_server.peer_down(0)
+        report(port_server, 1, 0, 0, revision=1)
+        return lambda: port_server.standstill, lambda: report(port_server, 0, 1, 100, revision=1)
+
+    causes = {cause and cause.partition(";")[0] for cause, _ in interleavings(prepare)}
+    assert causes - {"no gateway reaches this station"} == {None}
 
 
 def test_a_host_without_a_gateway_ends_no_round_while_a_station_is_away(tmp_path):

@@ -83,6 +83,8 @@ class PortServer:
         self._met: set[int] = set()
         self._missed = 0
         """How many rounds the hosts had begun when it first heard them."""
+        self._in_the_dark = False
+        """As of the last `judge`. No other thread may ask the clock, whose sets change under it."""
 
     @property
     def gateways_up(self) -> int:
@@ -103,7 +105,7 @@ class PortServer:
             return (
                 f"no running {self._cluster.peer_role} reaches this station; without any, time stands still"
             )
-        if self.clock.term is not None and self.clock.in_the_dark:
+        if self._in_the_dark:
             return "no gateway reaches this station; a station that is away may be judging the rounds"
         return None
 
@@ -277,6 +279,7 @@ class PortServer:
         self.config.heed(self.log_view)
         self._pacer.mind_deadline(now_s)
         words, decisions = self.clock.drain(self.log_view, now_s)
+        self._in_the_dark = self.clock.term is not None and self.clock.in_the_dark
         self._slack.follow(self.log_view.saved, bool(decisions), now_s)
         self._conductor.leave_slack(round(self._slack.needed_s * self._slack_slots_per_s))
         if decisions and self.first_new == ENDLESS_ROUNDS:
