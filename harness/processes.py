@@ -84,7 +84,9 @@ class Processes(ExitStack):
     def __init__(self, folder):
         super().__init__()
         self.log = Path(folder, "output.txt")
-        self.http = self.enter_context(httpx.Client(trust_env=False, timeout=30))
+        # A station closes an idle connection after 5 s, just as httpx may use it for the last time.
+        limits = httpx.Limits(max_keepalive_connections=0)
+        self.http = self.enter_context(httpx.Client(trust_env=False, timeout=30, limits=limits))
 
     def spawn(self, argv, **options):
         with self.log.open("ab") as log:
@@ -119,6 +121,15 @@ class Processes(ExitStack):
             return self.http.get(f"{url}/api/status", **options).raise_for_status().json()
         return {}
 
+    def answer(self, url, method="GET", **options):
+        """Waits out the 503 of a station that elects or indexes. Any other failure is raised at once."""
+
+        def given():
+            answer = self.http.request(method, url, **options)
+            return answer.status_code != 503 and answer
+
+        return until(given).raise_for_status()
+
     def rounds(self, url, at_least=0, **options):
         """Every saved round, once there are enough."""
 
@@ -131,7 +142,7 @@ class Processes(ExitStack):
             )
 
         until(enough)
-        return self.http.get(f"{url}/api/rounds?limit=1000", **options).raise_for_status().json()
+        return self.answer(f"{url}/api/rounds?limit=1000", **options).json()
 
 
 def kill(process):

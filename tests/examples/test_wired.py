@@ -101,7 +101,7 @@ def test_a_paused_station_s_verdicts_are_served_though_the_gateway_has_restarted
     third, judged, url = judged_by_a_station_that_is_then_paused(processes, cluster)
 
     def served(*kinds):
-        pages = (processes.http.get(f"{url}/api/{kind}?limit=1000").raise_for_status() for kind in kinds)
+        pages = (processes.answer(f"{url}/api/{kind}?limit=1000") for kind in kinds)
         return [gist(each) for page in pages for each in page.json()]
 
     until(lambda: any(values == [200] for *_, values in served("pending", "rounds")))
@@ -223,7 +223,7 @@ def test_one_wrong_clock_dates_neither_rounds_nor_actions(processes, cluster, wr
     url = load_cluster(cluster).stations[0].local_url
     rounds = processes.rounds(url, at_least=4)
     pin = {"name": "H1", "pinned": True, "operator": "Ann"}
-    watched, *_ = processes.http.post(f"{url}/api/sensor/pin", json=pin).raise_for_status().json()
+    watched, *_ = processes.answer(f"{url}/api/sensor/pin", "POST", json=pin).json()
     times = [processes.status(url)["now"], watched["pin"]["time"], *(each["time"] for each in rounds)]
     assert all(abs(datetime.fromisoformat(each).timestamp() - time.time()) < 600 for each in times)
 

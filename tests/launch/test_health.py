@@ -17,7 +17,7 @@ def test_a_restart_leaves_the_projected_life_as_it_was(tmp_path, processes):
         seen = {}
 
         def reached():
-            if (health := processes.http.get(f"{url}/api/health").json())["worst"]:
+            if (health := processes.answer(f"{url}/api/health").json())["worst"]:
                 seen[health["round"]] = health
             return max(seen, default=0) >= until_round
 

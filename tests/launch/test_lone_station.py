@@ -180,7 +180,7 @@ def test_rounds_that_an_old_disk_and_a_restarted_host_judge_again_change_no_save
     assert [each["digest"] for each in after[: len(saved)]] == saved
 
     def kept():
-        both = [*processes.rounds(url), *processes.http.get(f"{url}/api/late").raise_for_status().json()]
+        both = [*processes.rounds(url), *processes.answer(f"{url}/api/late").json()]
         return [(each["tick"], each["channels"], each["unreached"]) for each in both]
 
     judged = [(each["tick"], each["channels"], each["unreached"]) for each in rounds if each["covered"]]

@@ -37,4 +37,4 @@ def test_a_paced_cluster_serves_rounds_alarms_metrics_and_its_page(tmp_path, pro
     url = cluster["a"]["url"]
     processes.rounds(url, at_least=3)
     for path in "/", "/api/alarms", "/api/rounds/0/view", "/metrics":
-        assert processes.http.get(url + path).status_code == 200, path
+        assert processes.answer(url + path).status_code == 200, path

@@ -178,7 +178,7 @@ def test_a_running_station_serves_nothing_that_it_remembers_from_a_log_that_was_
     assert cluster.replace("c", "--accept-loss").returncode == 0
     cluster.start("c")
     assert {each["revision"] for each in cluster.settled(len(cluster.before), 0)} == {0}
-    assert len(cluster.processes.http.get(f"{cluster.url()}/api/revisions").json()) == 1
+    assert len(cluster.processes.answer(f"{cluster.url()}/api/revisions").json()) == 1
 
 
 def test_a_station_that_starts_on_a_full_disk_hands_over_the_rounds_that_it_alone_holds(tmp_path, processes):

@@ -54,7 +54,7 @@ def test_up_gives_rounds_and_alarms_their_readings_own_times(tmp_path, processes
     _, cluster = processes.up(site, tmp_path / "data", "--speed", 60)
     url = cluster["c"]["url"]
     assert [each["time"] for each in processes.rounds(url, at_least=4)] == times
-    alarm, *_ = processes.http.get(f"{url}/api/alarms").json()["alarms"]
+    alarm, *_ = processes.answer(f"{url}/api/alarms").json()["alarms"]
     assert alarm["raised"] == times[alarm["raised_round"]]
 
 

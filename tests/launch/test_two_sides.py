@@ -49,11 +49,11 @@ def test_either_side_alarms_while_the_other_is_down_and_a_new_feed_judges_nothin
     processes.spawn(feed["argv"])
     until(lambda: alarmed() == {("S5", False, False), ("H4", True, False)})
     until(lambda: status()["fed"] == 40)
-    assert logger.covered(processes.http.get(f"{url}/api/fed").json()) == {n: [8] for n in range(40)}
+    assert logger.covered(processes.answer(f"{url}/api/fed").json()) == {n: [8] for n in range(40)}
     assert (status()["late"], status()["feed_standstill"]) == (0, None)
     assert not {*HANGERS} & {name for each in processes.rounds(url) for name in each["unreached"]}
     # The first block has ended, whatever the time of day.
-    medians = until(lambda: processes.http.get(f"{url}/api/archive?sensor=H1").json())
+    medians = until(lambda: processes.answer(f"{url}/api/archive?sensor=H1").json())
     assert 580 <= medians[0]["value"] < 620
 
     append(logger.path, f"time,S1\n{logger.stamp(40)},5\n")
@@ -63,7 +63,7 @@ def test_either_side_alarms_while_the_other_is_down_and_a_new_feed_judges_nothin
     rounds, again = status()["last_saved"], processes.spawn(host["argv"])
     until(lambda: again.poll() is not None or status()["last_saved"] > rounds + 1)
     assert again.poll() is None
-    assert until(lambda: processes.http.get(f"{url}/api/health").json().get("sensors")) == 12
+    assert until(lambda: processes.answer(f"{url}/api/health").json().get("sensors")) == 12
 
 
 def test_a_running_mesh_gains_a_feed_whose_rounds_outlast_the_site_and_then_takes_its_channel(

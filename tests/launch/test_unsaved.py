@@ -41,7 +41,7 @@ def test_a_crack_is_told_while_one_station_is_dead_and_another_has_restarted(tmp
         until(lambda: unsaved[0] in told("raised"))
         until(lambda: "saving_again" in (each[0] for each in changes(hook.accepted)))
         raised = told("raised")
-        events = processes.http.get(f"{cluster['b']['url']}/api/events?limit=1000").json()
+        events = processes.answer(f"{cluster['b']['url']}/api/events?limit=1000").json()
     assert raised == [event["alarm"] for event in events if event["change"] == "raised"][: len(raised)]
 
 
@@ -159,7 +159,7 @@ def test_a_station_on_an_empty_folder_pages_a_crack_while_the_others_are_down(tm
     for name in "ab":
         processes.spawn(cluster[name]["argv"])
     until(lambda: not (unsaved() or manager.firing("OddspanNotSaving")))
-    assert processes.http.get(f"{cluster['a']['url']}/api/events", params={"alarm": paged[0]}).json()
+    assert processes.answer(f"{cluster['a']['url']}/api/events", params={"alarm": paged[0]}).json()
     rounds = processes.rounds(url)
     assert rounds[: len(saved)] == saved
     assert_exact(site, rounds)
