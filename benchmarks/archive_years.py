@@ -66,6 +66,17 @@ def fill(folders, days):
                 store.write(Write(identity, structs.replace(state, saved=tip, proposal=None), records))
 
 
+def stopped_pair(folder, processes, site, days):
+    """Its logs hold so many days of medians, which it has yet to file."""
+    cluster = Deployment(folder, processes, site, "ab")
+    until(lambda: cluster.status().get("last_saved"))
+    cluster.stop(HOST)
+    time.sleep(5)
+    cluster.stop("a", "b")
+    fill([cluster.folder(each) for each in "ab"], days)
+    return cluster
+
+
 def memory_mb(process):
     lines = dict(line.split(":") for line in Path(f"/proc/{process.pid}/status").read_text().splitlines())
     return ", ".join(f"{name} {int(lines[name].split()[0]) / 1024:.0f} MB" for name in ("VmRSS", "VmHWM"))
@@ -73,12 +84,7 @@ def memory_mb(process):
 
 def measure(folder, processes, years):
     site, days = bridge(folder, 1), round(365.25 * years)
-    cluster, name = Deployment(folder, processes, site, "ab"), site.names[403]
-    until(lambda: cluster.status().get("last_saved"))
-    cluster.stop(HOST)
-    time.sleep(5)
-    cluster.stop("a", "b")
-    fill([cluster.folder(each) for each in "ab"], days)
+    cluster, name = stopped_pair(folder, processes, site, days), site.names[403]
     url, month = cluster.url(), {"since": f"{time_of(FIRST_BLOCK + 6 * 50):%F}", "until": "2027-03-23"}
 
     def start(what):

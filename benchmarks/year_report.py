@@ -45,6 +45,20 @@ def fill(log, days):
         log.save(structs.replace(decision, round=number, time_ms=time_ms(number), status=status, **lacking))
 
 
+def write_store(log, folder, days):
+    """With the index that its station would have made."""
+    identity = Identity("log", int(START.timestamp()), log.site.fingerprint, ("a", "b"))
+    log.tip = LogHead.origin(identity)
+    log.note_start()
+    fill(log, days)
+    folder.mkdir()
+    with timed("filing the rounds"), closing(indexed(log)) as index:
+        index.save(folder / snapshot.FILE)
+    with closing(Store(folder)) as store:
+        store.open()
+        store.write(Write(identity, State(saved=log.tip), [*log.entries, *log.notes]))
+
+
 def reports(source, site, out, times=3):
     for _ in range(times):
         with timed(f"the report from {source}"):
@@ -60,16 +74,7 @@ def main():
     with TemporaryDirectory(dir=options.folder) as scratch:
         site, folder = bridge(Path(scratch), 1), Path(scratch, "station-a")
         with closing(Cluster(site, scratch, 1)) as cluster:
-            identity = Identity("log", int(START.timestamp()), site.fingerprint, ("a", "b"))
-            cluster.tip = LogHead.origin(identity)
-            cluster.note_start()
-            fill(cluster, options.days)
-            folder.mkdir()
-            with timed("filing the rounds"), closing(indexed(cluster)) as index:
-                index.save(folder / snapshot.FILE)
-            with closing(Store(folder)) as store:
-                store.open()
-                store.write(Write(identity, State(saved=cluster.tip), [*cluster.entries, *cluster.notes]))
+            write_store(cluster, folder, options.days)
             reports(folder, site, Path(scratch, "report.html"))
             cluster.start(0)
             answered(f"{cluster.urls[0]}/api/sensor", name=site.names[0])

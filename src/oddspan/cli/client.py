@@ -1,14 +1,16 @@
 """Commands that read a cluster's rounds: `watch`, `export` and `report`."""
 
 import sys
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from datetime import date, time
 from enum import StrEnum
+from operator import attrgetter, itemgetter
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any, TypeVar, cast
 
 import typer
 
+from oddspan.cli.progress import bar, spinner
 from oddspan.cli.text import printable
 from oddspan.errors import UserError
 from oddspan.words import first_few
@@ -33,6 +35,9 @@ _CHANNELS = 2
 """A line names every channel that has an outlier, and quiet ones only up to so many in all."""
 _LAST_ROUND = 2**62
 _EXACT = ("complete", "partial")
+_OF_ROUNDS = ("flags", "rounds", "missing", "values")
+_SHOWN_ROWS = 1000
+_ROUND_OF_ROW = itemgetter(0)
 _LOOK_BACK = 10
 """Rounds, for an exact one to compare the first with. Without one, every outlier is new."""
 
@@ -134,8 +139,6 @@ def export(
 ) -> None:
     """Write saved rounds, values, alarm events, exceedances or the archive as CSV, JSON Lines or Parquet."""
     import msgspec
-    from rich.console import Console
-    from rich.progress import track
 
     from oddspan.api.archive import ArchiveQuery
     from oddspan.cli.target import target
@@ -149,13 +152,7 @@ def export(
         raise UserError(f"--last {last} comes before --first {first}")
     if late and fed:
         raise UserError("--late has the late verdicts of both sides, so leave --fed out")
-    if (late or fed) and table not in (
-        None,
-        TableName.flags,
-        TableName.rounds,
-        TableName.missing,
-        TableName.values,
-    ):
+    if (late or fed) and table not in (None, *_OF_ROUNDS):
         raise UserError(
             f"--{'late' if late else 'fed'} goes with the tables flags, rounds, missing and values"
         )
@@ -172,16 +169,20 @@ def export(
     results = Results(source, token=token, site=site)
     if table is TableName.archive:
         parts = results.archive_parts(query)
-        tables.write_whole(file, lambda path: tables.write_frames(path, parts, kind))
+        with bar("Exporting"):
+            tables.write_whole(file, lambda path: tables.write_frames(path, parts, kind))
         return print(printable(f"Wrote {out}"), file=sys.stderr)
     wanted = results.select(first, last, start, end)
     numbers = range(first, sys.maxsize if last is None else last + 1)
     name = cast(tables.Table, table.value if table else "flags")
-    columns, console = tables.COLUMNS[name], Console(stderr=True)
+    columns = tables.COLUMNS[name]
 
-    def shown(items: Iterable[T]) -> Iterable[T]:
-        total = len(wanted) if name == "rounds" and not (late or fed) else None
-        return track(items, "Exporting", total, console=console, disable=not console.is_terminal)
+    def shown(items: Iterable[T], round_of: Callable[[Any], int] = _ROUND_OF_ROW) -> Iterable[T]:
+        """The tables that grow with every round begin with its number."""
+        for count, item in enumerate(items):
+            if not count % _SHOWN_ROWS and name in _OF_ROUNDS and wanted and not (late or fed):
+                show(round_of(item) - wanted[0], wanted[-1] + 1 - wanted[0])
+            yield item
 
     def rows() -> Iterable[tables.Row]:
         if late or fed:
@@ -211,9 +212,10 @@ def export(
             whole = (
                 (results.late if late else results.fed)(start, end) if late or fed else results.rounds(wanted)
             )
-            tables.write_lines(path, map(msgspec.json.encode, shown(whole)))
+            tables.write_lines(path, map(msgspec.json.encode, shown(whole, attrgetter("round"))))
 
-    tables.write_whole(file, write)
+    with bar("Exporting") as show:
+        tables.write_whole(file, write)
     print(printable(f"Wrote {out}"), file=sys.stderr)
     if not late and name not in ("values", *tables.OF_EXCEEDANCES) and next(results.late(start, end), None):
         print("The log also holds late verdicts, which --late writes.", file=sys.stderr)
@@ -239,7 +241,8 @@ def report(
         raise UserError(f"{out} must end in .html")
     file = target(out, source)
     results = Results(source, token=token, site=site)
-    write_whole(file, lambda path: path.write_text(page.report(results, start, end), "utf-8"))
+    with spinner("Writing the report"):
+        write_whole(file, lambda path: path.write_text(page.report(results, start, end), "utf-8"))
     print(printable(f"Wrote {out}"), file=sys.stderr)
 
 

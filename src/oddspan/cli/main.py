@@ -1,6 +1,8 @@
 """The `oddspan` command. Each command imports what it needs only when it runs."""
 
+import atexit
 import errno
+import gc
 import io
 import os
 import sys
@@ -58,6 +60,8 @@ COMMANDS: Final[dict[str, list[Callable[..., None]]]] = {
     "Look after a store": [store.verify, store.backup, store.replace_station],
     "When stations are gone": [stations.go_on_without, stations.promote],
 }
+_COLLECT_OBJECTS: Final = 50_000
+"""At Python's own 700, the collector runs hundreds of times during a command's imports."""
 
 app = typer.Typer(add_completion=False, no_args_is_help=True, pretty_exceptions_enable=False)
 for panel, commands in COMMANDS.items():
@@ -84,6 +88,8 @@ def _options(
 
 def main() -> None:
     lifeline.hold()
+    gc.set_threshold(_COLLECT_OBJECTS)
+    atexit.register(_collect_once)
     # Both would start a thread for each core, in every process, which costs more than their work here.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     os.environ.setdefault("POLARS_MAX_THREADS", "2")
@@ -99,6 +105,12 @@ def main() -> None:
         if error.errno in (errno.ENOSPC, errno.EDQUOT, errno.EFBIG):
             _refuse(f"cannot write: {error.strerror}")
         raise
+
+
+def _collect_once() -> None:
+    """That closes what is left open. Python would go on to walk and free every module's objects."""
+    gc.collect()
+    gc.freeze()
 
 
 def _refuse(message: str) -> None:

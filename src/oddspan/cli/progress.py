@@ -37,13 +37,14 @@ def steps(first: str) -> Iterator[Callable[[str], None]]:
 @contextmanager
 def bar(title: str, afterwards: str | None = None) -> Iterator[Callable[[int, int], None]]:
     """Tell it how many are done, and of how many. It shows only on a terminal."""
+    if not sys.stderr.isatty():
+        yield lambda done, total: None
+        return
     from rich.console import Console
     from rich.progress import MofNCompleteColumn, Progress
 
     console, columns = Console(stderr=True), (*Progress.get_default_columns(), MofNCompleteColumn())
-    with Progress(
-        *columns, console=console, transient=True, refresh_per_second=4, disable=not console.is_terminal
-    ) as shown:
+    with Progress(*columns, console=console, transient=True, refresh_per_second=4) as shown:
         task = shown.add_task(title, total=None)
         yield lambda done, total: shown.update(
             task, completed=done, total=total, description=afterwards if done >= total else title

@@ -4,7 +4,7 @@ import csv
 import re
 from bisect import bisect_right
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from functools import cache
+from functools import lru_cache
 from itertools import chain, filterfalse, islice
 from pathlib import Path
 from typing import TYPE_CHECKING, Final, Literal
@@ -77,6 +77,8 @@ _CONVERTED: Final = re.compile(
 )
 """Such as 0012, 1.10, 3E5, 1-2 or MAR1. A plain whole number is shown as it is written, up to 11 digits."""
 _PART_ROWS: Final = 200_000
+_KNOWN_TEXTS: Final = 65_536
+"""Most cells repeat a name or a time, and to check each anew took a third of an export."""
 
 
 class Meanings:
@@ -268,7 +270,6 @@ def write_frames(path: Path, parts: Iterable["pl.DataFrame"], format: str) -> No
 
     if format == "parquet":
         return write_parts(path, parts)
-    spelt = cache(inert)
     with path.open("w", encoding="utf-8-sig" if format == "csv" else "utf-8", newline="") as out:
         for number, part in enumerate(parts):
             part = with_text_times(part)
@@ -280,11 +281,12 @@ def write_frames(path: Path, parts: Iterable["pl.DataFrame"], format: str) -> No
             if "sensor" in part.columns and not part["sensor"].dtype.is_float():
                 names = part["sensor"].unique().to_list()
                 part = part.with_columns(
-                    part["sensor"].replace({x: y for x in names if (y := spelt(x)) != x})
+                    part["sensor"].replace({x: y for x in names if (y := inert(x)) != x})
                 )
             out.write(part.write_csv(include_header=False, quote_style="non_numeric", line_terminator="\r\n"))
 
 
+@lru_cache(_KNOWN_TEXTS)
 def inert(text: str) -> str:
     """Even in quotes, a spreadsheet runs what begins like a formula, and converts numbers and dates."""
     runs = text.lstrip().startswith(tuple("=+-@＝＋－＠")) or text.startswith(("\t", "\r"))
