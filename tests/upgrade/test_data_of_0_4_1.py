@@ -24,21 +24,15 @@ import json
 import re
 
 import msgspec
-import numpy as np
 import pytest
-from msgspec.structs import replace
 
 import oddspan
 from harness import processes as commands
 from harness.feeds import Fed, Logger
 from harness.processes import assert_exact, until
 from harness.upgrade.archives import holds, unpack
-from harness.web.fake import Log, decide_exactly, save_findings
+from harness.upgrade.played_on import played_on
 from harness.web.helpers import http
-from oddspan.log.decision import Decision
-from oddspan.log.reader import StoreReader
-from oddspan.log.record import Note
-from oddspan.log.values import values_of
 from oddspan.report.page import report
 from oddspan.site.load import load_site
 
@@ -88,29 +82,9 @@ def test_a_cluster_carries_on_with_the_alarms_and_users_of_1ce651b1(processes, t
 
 def test_the_upgrade_from_1ce651b1_pages_no_unchanged_damage_and_keeps_its_shelves_and_counts(tmp_path):
     """All stays as it was, but L2 is struck again."""
-    served, site = served_by("1ce651b1.tar.xz", tmp_path), load_site(tmp_path / "site", need_readings=False)
-    store, log = StoreReader(tmp_path / "backup"), Log(site)
-    rounds, notes = store.rounds(0, 3000), store.notes(0, 1000)
-    for record in sorted(
-        [*notes, *rounds], key=lambda each: getattr(each, "rounds_before", None) or getattr(each, "round", 0)
-    ):
-        if isinstance(record, Note):
-            log.save_note(record.body, record.id)
-        else:
-            log.save(Decision.decode(record.body))
-    last, site = Decision.decode(rounds[-1].body), log.site
-    steps = [values_of(last)[s].value if s in values_of(last) else np.nan for s in range(site.sensors)]
-    steps[site.number("L2")] = 50_000
-    for number in range(len(rounds), len(rounds) + 30):
-        time_ms = last.time_ms + 30_000 * (number - last.round)
-        log.save(replace(decide_exactly(site, number, steps), clock=last.clock, time_ms=time_ms))
-    index = save_findings(log)
-    rises = [each.event for each in index.events(len(served["events"]), 99) if each.event.change == "raised"]
-    assert [(e.round, site.names[e.rise.sensors[0][0]], e.alarm.state) for e in rises] == [
-        (2912, "H6", "new"),
-        (2912, "L2", "new"),
-    ]
-    states = {each.id: each.state for each in index.open_alarms()}
+    served = served_by("1ce651b1.tar.xz", tmp_path)
+    rises, states = played_on(tmp_path, "L2", len(served["events"]))
+    assert rises == [(2912, "H6", "new"), (2912, "L2", "new")]
     assert all(states[each["id"]] == each["state"] for each in served["alarms"])
 
 

@@ -14,20 +14,15 @@ checkpoint, H5 was acknowledged, and late verdicts raised the alarm of H9. The l
 import json
 
 import msgspec
-import numpy as np
 import pytest
-from msgspec.structs import replace
 
 import oddspan
 from harness.processes import Processes, until
 from harness.upgrade.archives import holds, unpack
-from harness.web.fake import Log, decide_exactly, save_findings
+from harness.upgrade.played_on import played_on
 from harness.web.helpers import http
 from oddspan.api.models import Change
-from oddspan.log.decision import Decision
 from oddspan.log.reader import StoreReader
-from oddspan.log.record import Note
-from oddspan.log.values import values_of
 from oddspan.report.page import report
 from oddspan.site.load import load_site
 
@@ -75,28 +70,9 @@ def test_a_cluster_carries_on_with_the_alarms_shelves_and_users_of_36f3acb1(serv
 
 def test_the_alarms_shelves_and_counts_of_36f3acb1_go_on_under_todays_rules(served, tmp_path):
     """All stays as it was, but L2 is struck again."""
-    store, log = StoreReader(tmp_path / "backup"), Log(load_site(tmp_path / "site", need_readings=False))
-    rounds, notes = store.rounds(0, 3000), store.notes(0, 1000)
-    assert len(rounds) == 2906
-    for record in sorted(
-        [*notes, *rounds], key=lambda each: getattr(each, "rounds_before", None) or getattr(each, "round", 0)
-    ):
-        log.save_note(record.body, record.id) if isinstance(record, Note) else log.save(
-            Decision.decode(record.body)
-        )
-    last, site = Decision.decode(rounds[-1].body), log.site
-    steps = [values_of(last)[s].value if s in values_of(last) else np.nan for s in range(site.sensors)]
-    steps[site.number("L2")] = 50_000
-    for number in range(len(rounds), len(rounds) + 30):
-        time_ms = last.time_ms + 30_000 * (number - last.round)
-        log.save(replace(decide_exactly(site, number, steps), clock=last.clock, time_ms=time_ms))
-    index = save_findings(log)
-    rises = [each.event for each in index.events(len(served["events"]), 99) if each.event.change == "raised"]
-    assert [(e.round, site.names[e.rise.sensors[0][0]], e.alarm.state) for e in rises] == [
-        (2906, "H6", "new"),
-        (2906, "L2", "new"),
-    ]
-    states = {each.id: each.state for each in index.open_alarms()}
+    assert StoreReader(tmp_path / "backup").head()[1].saved.rounds == 2906
+    rises, states = played_on(tmp_path, "L2", len(served["events"]))
+    assert rises == [(2906, "H6", "new"), (2906, "L2", "new")]
     assert all(states[each["id"]] == each["state"] for each in served["alarms"])
 
 

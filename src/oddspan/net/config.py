@@ -140,7 +140,12 @@ class Hosts(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True)
     addresses: Annotated[tuple[str, ...], Meta(min_length=1)]
     """One for each host, in order of index. `sim{3..1002}:7410` stands for a thousand."""
     cut_across: bool = False
-    """Give each host parts of two gateways' meshes, so that radio frames cross machines."""
+    """Give each host parts of two gateways' meshes, so that radio frames cross machines.
+
+    The shares are then about equal. It is off as hosts that share links wait for each other, and a lost one
+    harms two meshes. Turn it on if one mesh is far larger than the rest, or to test the exchange of frames.
+    See journal/host-synchronisation.md.
+    """
 
 
 class Cluster(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True, dict=True):
@@ -162,6 +167,11 @@ class Cluster(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=Tru
     warmup: Annotated[int, Meta(ge=0)] = 0
     """The first round that meters.csv counts."""
     trace: bool = False
+    """Write every use of a radio, from which the meters can be worked out again.
+
+    It is off as that is a row for each slot in which any radio is on. Turn it on to audit the meters, or to
+    follow a frame. journal/mesh-scores.md has such an audit.
+    """
     webhook: str | None = None
     """A URL that is sent each change of an alarm."""
     alertmanagers: tuple[str, ...] = ()

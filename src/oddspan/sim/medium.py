@@ -132,7 +132,6 @@ class Medium:
             node.row = row
         self._sensors = [node for node in self._nodes.values() if node.inbox is None]
         self._gateways = {row: self._nodes[number] for row, number in world.gateways.items()}
-        self.gateways = list(self._gateways)
         """The rows of this medium's gateways."""
         self._values = world.values and lru_cache(1)(world.values)
         self._temperatures = world.temperatures and lru_cache(1)(world.temperatures)

@@ -60,7 +60,6 @@ class Mends:
         """The round of each one's last mend."""
         self._superseded = False
         """The mesh runs on a later schedule, which the gateway has lost. Nobody would take a mend."""
-        self.count = 0
         as_planned = not any(route.mended for route in self._routes.values() if route.watches)
         self._guarded: object = (self._roles(), set(), False, False, True) if as_planned else None
         """All that the detours depend on, as it was when they were last chosen. Watches that were added
@@ -232,7 +231,6 @@ class Mends:
                 if way and node not in cut and way[node].parent != self._gateway:
                     self._moves[node] = way.pop(node)
                 self._recast(way)
-                self.count += 1
 
     def _guard(self, absent: Mapping[int, int], traffic: Traffic) -> None:
         shifts, routes = self._shifts, self._routes
@@ -285,5 +283,4 @@ class Mends:
                     self._issue(node, route)
                 shifts.ledger.heirs.add(heir)
                 self._recast(way)
-                self.count += 1
                 return
