@@ -426,8 +426,10 @@ def _open(source: Where, token: str | None, site: Where | None) -> ResultSource:
     if (folder / RUN_FILES["rounds"]).exists():
         return run_source(folder)
     if not (folder / database.FILE).exists():
+        hint = database.stores_within(folder) if folder.is_dir() else "; a station's URL begins with http://"
         raise UserError(
             f"{folder} has neither a run's {RUN_FILES['rounds']} nor a station's or backup's {database.FILE}"
+            + hint
         )
     cluster_file = folder.absolute().parent / "cluster.toml"
     if site is None and cluster_file.exists() and not _names_its_sensors(folder):

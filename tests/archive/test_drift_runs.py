@@ -57,6 +57,14 @@ def test_calibrate_makes_no_baseline_of_a_level_that_has_an_active_drift_alarm(t
     assert fitted(sound_to=f"{time_of(FIRST_BLOCK + 6 * 30):%F}")[0] == [True] * 6
 
 
+def test_calibrate_refuses_in_one_line_if_every_sensor_has_an_active_drift_alarm(tmp_path):
+    months = sound_months(0, 6, 45)
+    months.values[6 * 33 :] += 20
+    oddspan.run(folder := recorded_site(tmp_path / "site", months), tmp_path / "out", no_radio=True)
+    with pytest.raises(oddspan.UserError, match=r"^there is nothing to go by.* active drift alarm"):
+        calibration.calibrate(folder, tmp_path / "fitted.csv", source=str(tmp_path / "out"))
+
+
 def test_a_run_over_the_radio_ends_only_once_its_last_day_is_checked(tmp_path):
     months = sound_months(0, 6, 40)
     months.values[6 * 33 :, 2] += 20

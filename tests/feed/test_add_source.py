@@ -77,6 +77,12 @@ def test_what_a_sample_cannot_show_is_asked_for(add):
     assert table["date_order"] == "mdy"
 
 
+def test_an_unknown_column_may_be_named_as_a_thermometer(add):
+    content = f"time,H1,T1\n{TIME},601,4.5\n"
+    assert "set sensors or thermometers" in add(content, answers="n\n")[0].output
+    assert "H1  4.5 °C" in add(content, "--set", 'thermometers={T1 = ["H1"]}', "--yes")[0].output
+
+
 def test_nothing_is_added_without_a_yes(add):
     done, table = add(f"time,H1\n{TIME},601\n", answers="n\n")
     assert done.exit_code and table is None

@@ -26,6 +26,7 @@ from oddspan.log.tools import backup, next_steps, prepare_replacement, unproved,
 from oddspan.net.config import Cluster, Hosts, Station
 from oddspan.net.keys import make_keys
 from oddspan.net.transport import Endpoint, Handler
+from oddspan.results import Results
 
 
 @pytest.fixture
@@ -72,6 +73,16 @@ def test_verify_and_backup_refuse_a_folder_without_a_store_and_make_nothing(tmp_
         with pytest.raises(UserError, match=f"no {FILE}"):
             command(tmp_path)
     assert not any(tmp_path.iterdir())
+
+
+def test_a_command_that_is_given_a_whole_clusters_folder_names_a_stations(tmp_path):
+    (tmp_path / "a").mkdir()
+    (tmp_path / "a" / FILE).touch()
+    for command in verify, Results, lambda folder: backup(folder, tmp_path / "copy"):
+        with pytest.raises(UserError, match=r"name one station's folder, such as .*/a$"):
+            command(tmp_path)
+    with pytest.raises(UserError, match="URL begins with http://"):
+        Results("127.0.0.1:8400")
 
 
 def test_backup_overwrites_nothing_and_refuses_a_damaged_store(tmp_path):

@@ -42,6 +42,20 @@ def test_check_describes_a_mesh_that_has_no_readings_yet(site_with, clean, capsy
         load_site(folder)
 
 
+def test_check_names_a_wired_sites_sources_and_no_radio_paths(tmp_path, capsys):
+    (tmp_path / "sensors.csv").write_text("sensor,channel,x,y,z\nH1,strain,0,0,0\n")
+    (tmp_path / "gateways.csv").write_text("gateway,x,y,z\nlogger,0,0,0\n")
+    toml = '[channels.strain]\nresolution = 0.1\ndrift = "2%"\n'
+    (tmp_path / "site.toml").write_text(toml)
+    with pytest.raises(UserError, match="oddspan add-source"):
+        load_site(tmp_path)
+    (tmp_path / "site.toml").write_text(toml + '[sources.pier]\npaths = ["pier.dat*"]\nformat = "toa5"\n')
+    sites.check(tmp_path, quick=True)
+    said = capsys.readouterr().out
+    assert "source pier: toa5 from pier.dat*" in said and "strain: 1 sensor, drift = 2%" in said
+    assert "hops" not in said and "only one path" not in said
+
+
 def test_the_first_spans_stand_for_a_long_generated_bridge(tmp_path, capsys):
     sites.new(tmp_path, spans=1000, sensors=200, generated=True)
     sites.check(tmp_path)

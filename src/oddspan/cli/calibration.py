@@ -86,7 +86,7 @@ def calibrate(
                 f" sound period: {names_left}."
             )
         if not any(len(fit.sensors) for fit in fits):
-            raise UserError(f"there is nothing to go by in these channels. {basis}")
+            raise UserError(f"there is nothing to go by in these channels. {' '.join(basis.splitlines())}")
         calibration.write_roster(site, fits, out)
     print(*(f"Note: {notice}" for notice in notices), basis, sep="\n")
     print("Whatever a gauge read then now counts as sound, so first look at any that is named below.")

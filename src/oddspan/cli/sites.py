@@ -61,6 +61,7 @@ def check(
     import numpy as np
 
     from oddspan.readings.roster import some
+    from oddspan.settings.brokers import Broker
     from oddspan.site.alarming import warning_lines
     from oddspan.site.history import History
     from oddspan.site.load import load_site
@@ -86,7 +87,7 @@ def check(
     for revision in history.revisions[1:]:
         print(f"  from round {revision.scripted:,}: {'; '.join(revision.changes) or 'no change'}")
     among = f" (of the first {len(reach.hops):,} sensors)" * (len(reach.hops) < site.sensors)
-    if len(hops := reach.hops[np.isfinite(reach.hops)]):
+    if not site.wired and len(hops := reach.hops[np.isfinite(reach.hops)]):
         print(f"  hops to a gateway{among}: at most {hops.max():.0f}, on average {hops.mean():.1f}")
         print(f"  sensors with only one path{among}: {some(site.names, reach.one_path)}")
     for channel, count in zip(site.channels, site.channel_sizes.values(), strict=True):
@@ -99,8 +100,12 @@ def check(
         if channel.top is not None:
             query.append(f"top = {channel.top}")
         query += [f"{name} = {channel.in_units(steps)}" for name, steps in channel.limits]
+        query += [f"drift = {channel.drift.as_written}"] if channel.drift else []
         query += [f"fed, in rounds of {site.side(True).round_seconds} s"] if channel.fed else []
         print(f"  {channel.name}: {', '.join(query)}")
+    for source in site.settings.sources:
+        where = Broker.at(source.topic) if source.topic else ", ".join(source.paths)
+        print(f"  source {source.name}: {source.format} from {where}")
     for notice in notices:
         print(f"Note: {notice}", flush=True)
     for warning in warning_lines(history.sites):

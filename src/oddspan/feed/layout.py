@@ -243,7 +243,8 @@ class ColumnLayout:
             return
         if is_a_sensor or any(name == x or fnmatchcase(name, x) for x in self.declared.spare):
             self.spare_names += [name] * (not is_a_sensor)
-            cure = f"if it is another's name, {how_to_set('sensors')}; " * bool(self.declared.name)
+            cure = f"if it is another's name or a temperature, {how_to_set('sensors or thermometers')}; "
+            cure *= bool(self.declared.name)
             fault = Fault(f"{self._roster.index.why_not(name)}; {cure}{self._how_to_pass(name)}", (column,))
         elif not name:
             cure = how_to_add(self._stated, headings={column + 1: ""})

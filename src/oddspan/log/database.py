@@ -23,6 +23,12 @@ _BROKEN: Final = (
 _NO_ROOM: Final = sqlite3.SQLITE_IOERR_SHMOPEN, sqlite3.SQLITE_IOERR_SHMSIZE
 
 
+def stores_within(folder: Path) -> str:
+    """The end of a message about a folder that is no store. That of `up` has one for each station."""
+    stores = sorted(path.parent for path in folder.glob(f"*/{FILE}"))
+    return f"; name one station's folder, such as {stores[0]}" if stores else ""
+
+
 class StoreError(Exception):
     """The store cannot be used just now, as when the disk is full. Nothing is known to be lost."""
 

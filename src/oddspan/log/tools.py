@@ -21,6 +21,7 @@ from oddspan.log.database import (
     StoreError,
     connect,
     reading,
+    stores_within,
     sync,
     translated,
 )
@@ -71,7 +72,9 @@ def verify(folder: Path, progress: Progress = lambda done, total: None, unsaved:
     """
     reader = StoreReader(folder)
     if not reader.path.is_file():
-        raise UserError(f"{folder} is not a station's folder or a backup: it has no {FILE}")
+        raise UserError(
+            f"{folder} is not a station's folder or a backup: it has no {FILE}{stores_within(folder)}"
+        )
     saved, faults, late = LogHead(), [], 0
     try:
         with translated():
@@ -130,7 +133,7 @@ def _chain_faults(
 def backup(folder: Path, target: Path, progress: Progress = lambda done, total: None) -> LogHead:
     """Copies a store, running or not, as it is at one moment. The copy appears once checked and synced."""
     if not (folder / FILE).is_file():
-        raise UserError(f"{folder} is not a station's folder: it has no {FILE}")
+        raise UserError(f"{folder} is not a station's folder: it has no {FILE}{stores_within(folder)}")
     if target.exists() and (not target.is_dir() or {*target.iterdir()} - {*target.glob(f"{_PARTIAL}*")}):
         raise UserError(f"{target} exists, and is not an empty folder")
     with exclusive(target), _afresh(target) as partial, _refusing(f"cannot back up {folder}"):

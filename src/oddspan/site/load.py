@@ -93,7 +93,11 @@ def _open(
         if f"{stem}.csv" in files and f"{stem}.parquet" in files:
             raise UserError(f"{folder} has both {stem}.csv and {stem}.parquet; keep one")
     if need_readings and "readings.csv" not in files and "readings.parquet" not in files:
-        raise UserError(f"{folder} has no readings.csv or readings.parquet")
+        raise UserError(
+            f"{folder} has no readings.csv or readings.parquet; "
+            "live readings need `oddspan add-source` and `oddspan up`, and `tune` and `calibrate` then "
+            "take --from URL"
+        )
     if not saved:
         require_one_encoding([files["sensors.csv"], files["gateways.csv"]], settings.readings.encoding)
     return TableSite(folder, settings, files, lenient)
