@@ -99,6 +99,8 @@ def test_a_running_mesh_gains_a_feed_whose_rounds_outlast_the_site_and_then_take
     append(logger.path, logger.header + logger.lines(range(6)))
     cluster.start(FEED)
     assert has_fed("x", 6)
+    at_the_copy = until(lambda: cluster.status("x"))  # No gateway reaches it, and that is no trouble.
+    assert ("rounds" in at_the_copy["stalls"], at_the_copy["feed_standstill"]) == (False, None)
 
     cluster.stop("x")
     append(logger.path, logger.lines(range(6, 12)))

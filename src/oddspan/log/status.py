@@ -57,6 +57,7 @@ class ReplicaStatus(Struct, frozen=True):
     names: Names = ()
     """Those that a new verdict must follow: the ends of the log, and of the queues that it knows of."""
     members: Membership | None = None
+    is_copy: bool = False
     left_out_for: str | None = None
     """What is wrong with the station that is left out, if that is another."""
     stale: bool = False
@@ -97,6 +98,7 @@ def standing(
         leader=pair[0] if pair else election.leader,
         pair=pair,
         serving=replica.role is not Role.RECOVERING and takes_part,
+        is_copy=is_copy,
         duty=election.duty,
         awaiting=tuple(awaiting),
         reason=reason,

@@ -121,7 +121,8 @@ class StationBackend:
     def status(self) -> Status:
         status = self._replica_node.status
         hung = "its disk does not answer" if self._pair.busy_s > HUNG_S else None
-        standstill = self._port_thread_hung or self._port_thread.port_server.standstill
+        port = None if status.is_copy else self._port_thread.port_server  # No gateway connects to a copy.
+        standstill = self._port_thread_hung or (port.standstill if port else None)
         stalls: dict[Part, str | None] = {
             "log": hung or (status.reason if status.stalled else status.damage),
             "rounds": standstill,
@@ -152,7 +153,7 @@ class StationBackend:
             late=status.late,
             fed=status.fed,
             last_fed=iso(status.last_fed.time_ms) if status.last_fed else None,
-            feed_standstill=self._port_thread.port_server.feed_standstill,
+            feed_standstill=port.feed_standstill if port else None,
             awaiting=status.awaiting,
             reason=hung or status.reason or standstill,
             warning="; ".join(filter(None, (self._pair.revisions.warning, of_feed, *troubles))) or None,
