@@ -31,9 +31,10 @@ class Wires:
         own.write_text(text, "utf-8")
         argv[at] = str(own)
 
-    def proxy(self, source, target):
+    def proxy(self, source, target, port=None):
         """Returns its address."""
-        self.servers.append(self._do(asyncio.start_server(partial(self._join, source, target), "127.0.0.1")))
+        join = partial(self._join, source, target)
+        self.servers.append(self._do(asyncio.start_server(join, "127.0.0.1", port)))
         return "{}:{}".format(*self.servers[-1].sockets[0].getsockname())
 
     @contextmanager
