@@ -84,8 +84,8 @@ class Processes(ExitStack):
     def __init__(self, folder):
         super().__init__()
         self.log = Path(folder, "output.txt")
-        # A station closes an idle connection after 5 s, just as httpx may use it for the last time.
-        limits = httpx.Limits(max_keepalive_connections=0)
+        # A station closes an idle connection after 5 s, just when httpx would use it for the last time.
+        limits = httpx.Limits(keepalive_expiry=1)
         self.http = self.enter_context(httpx.Client(trust_env=False, timeout=30, limits=limits))
 
     def spawn(self, argv, **options):
