@@ -78,10 +78,9 @@ def test(options):
     os.chdir(ROOT)
     if WRITABLE:  # Where Python keeps no bytecode, each process of each test would compile the source again.
         call(PYTHON, "-m", "compileall", "-q", "src")
-    # A test of the cluster runs several processes, so a large machine gets three workers for four cores.
-    most = max(4, min((os.cpu_count() or 1) * 3 // 4, 24))
+    # A test of the cluster runs several processes, but they mostly wait, so each core gets a worker.
     # The slow tests stand side by side, so one process would be dealt them all.
-    spread = "-n", "auto", "--maxprocesses", str(most), "--dist", "worksteal"
+    spread = "-n", "auto", "--maxprocesses", "32", "--dist", "worksteal"
     os.execv(PYTHON, [PYTHON, "-m", "pytest", *spread, *options])
 
 
