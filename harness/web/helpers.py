@@ -74,7 +74,13 @@ def self_signed(folder):
 
 
 def get(url, **params):
-    response = http.get(url, params=params or None)
+    """Waits only for a station that is still reading its log, which it says if that takes over 2 s."""
+
+    def finished():
+        response = http.get(url, params=params or None)
+        return not (response.status_code == 503 and "so far" in response.text) and response
+
+    response = eventually(finished)
     assert response.status_code == 200, response.text
     return response.json()
 
