@@ -148,7 +148,9 @@ class Processes:
 
     def longest_gap_s(self, since_s):
         times_s = [since_s, *(at_s for at_s, _ in self.saves if at_s > since_s)]
-        return max(after - before for before, after in pairwise(times_s))
+        return max(
+            (after - before for before, after in pairwise(times_s)), default=time.monotonic() - since_s
+        )
 
 
 def _spin():

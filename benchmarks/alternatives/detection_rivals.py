@@ -20,7 +20,7 @@ def _survey_only(parts):
     return partial(
         patch.multiple,
         plan.Drafter,
-        **dict.fromkeys(["direct", "survey"], lambda self, *_: survey(self, parts)),
+        **dict.fromkeys(["direct", "survey"], lambda self, *_: survey(self, parts, plan.SURVEY_SAFETY)),
     )
 
 
