@@ -18,6 +18,7 @@ from oddspan.mesh.gateway.trees import Aggregators
 from oddspan.mesh.mac import beacons
 from oddspan.protocol.hostlink import Heard
 from oddspan.sim.host.paced import PacedHost
+from oddspan.sim.installer import Installer
 from oddspan.station.clock import Clock, ClockState
 from oddspan.station.coverage import GatewayRosters
 from oddspan.station.evidence import Evaluation
@@ -109,6 +110,11 @@ def replayed_slots():
     return patch.object(PacedHost, "_meet", lambda host, neighbour, heard: meet(host, neighbour, Heard(0)))
 
 
+def lives_share_names():
+    """A gateway that lives a round again gives the names of its earlier life."""
+    return patch.object(Installer, "begin_life", lambda installer, life: None)
+
+
 def lost_frames_counted():
     """A host counts frames as delivered that it sent while its neighbour was away."""
     meet = PacedHost._meet
@@ -162,6 +168,7 @@ BUGS = [
     always_certain,
     gives_up_on_the_absent,
     replayed_slots,
+    lives_share_names,
     lost_frames_counted,
     hosts_draw_clocks,
     hosts_lag_behind_the_log,

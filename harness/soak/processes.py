@@ -3,6 +3,7 @@
 import types
 from contextlib import ExitStack, contextmanager
 from functools import partial
+from itertools import count
 from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import patch
@@ -67,6 +68,7 @@ def simulated_time(clock):
         for module in host, paced:
             patches.enter_context(patch.object(module, "time", time))
         patches.enter_context(patch.object(port_thread, "steady_s", clock))
+        patches.enter_context(patch.object(paced, "draw_life", count(1).__next__))
         patches.enter_context(patch.multiple(paced, asyncio=asyncio, background=lambda done: done))
         yield
 

@@ -31,7 +31,9 @@ from oddspan.log.ledger import placing_id
 from oddspan.log.record import Note
 from oddspan.log.revisions import revision_id
 from oddspan.mesh.collect.digest import Digest
+from oddspan.mesh.gateway.collector import Collector
 from oddspan.mesh.gateway.shifts import Shifts
+from oddspan.mesh.gateway.trees import Aggregators
 from oddspan.net.config import Cluster, Hosts, Station, host_index, host_name
 from oddspan.protocol.downloads import Placing
 from oddspan.sim.host.paced import NewLogError
@@ -312,6 +314,29 @@ def _matching_summaries():
         yield
 
 
+@contextmanager
+def _lasting_names():
+    """Two plans or clusters of one name seldom meet, so they are caught as they are named."""
+    meanings, learn, end = {}, Aggregators.learn, Collector.end
+
+    def note(name, meaning):
+        require(meanings.setdefault(name, meaning) == meaning, f"the name {name} was given twice")
+
+    def learning(aggregators, node, roster):
+        if roster.schedule[1] >= 0:
+            note((roster.schedule, roster.cluster.number), roster.cluster.members)
+        learn(aggregators, node, roster)
+
+    def ending(collector, *arguments):
+        for name, queries in collector.questions.items():
+            if not name[2]:
+                note(name, queries)
+        return end(collector, *arguments)
+
+    with patch.object(Aggregators, "learn", learning), patch.object(Collector, "end", ending):
+        yield
+
+
 def simulate(seed, tell=lambda line: None, **fixed):
     """Raises BrokenPromise, or whatever the product raised. `tell` gets a line for each event."""
     scenario = Scenario(seed, **fixed)
@@ -321,6 +346,7 @@ def simulate(seed, tell=lambda line: None, **fixed):
         scenario.as_if_large(),
         honest_gateways(),
         _matching_summaries(),
+        _lasting_names(),
         _schedules() as schedules,
         _quiet(),
     ):

@@ -116,8 +116,8 @@ def encode(heading: Heading, parcel: Parcel, number: int) -> bytes:
 
 def decode(body: bytes, receiver: Neighbour, number: int) -> tuple[Heading, Parcel]:
     source = Reader(body)
-    row, flags = divmod(source.number(), 4)
-    schedule = row, number - source.number(5)
+    author, flags = divmod(source.number(), 4)
+    schedule = author, number - source.number(5)
     deputed = number + 1 - age if (age := source.number()) else None
     start = number + source.signed(6) if source.flag() else UNDECIDED
     heading = Heading(schedule, start, bool(flags & 1), bool(flags & 2), deputed)

@@ -63,7 +63,8 @@ class Kit:
                 tries, everyone, ~everyone, self._settled or Traffic(), {}, 0, bool(self._settled)
             )
             draft = schedule.finish(schedule.draft(graph, Wear(graph), givens))
-            ledger = GatewayFlash(Schedule.of(draft, graph, config, -1 - config.revision, 0), draft.fallbacks)
+            installed = Schedule.of(draft, graph, config, (graph.row, -1 - config.revision), 0)
+            ledger = GatewayFlash(installed, draft.fallbacks)
             fallbacks, ledger.measured = ledger.fallbacks, givens.measured
         else:
             ledger = GatewayFlash(Schedule.none(gateway), {})
@@ -99,4 +100,5 @@ class Kit:
 
     def boot_gateway(self, configs: MeshConfigs, row: int, flash: bytes) -> Firmware:
         ledger = read_flash(flash, GatewayFlash)
+        ledger.life = configs.life
         return self._gateway(configs, self._surveys, row, ledger, self._kinds, self.settings.first_plan)

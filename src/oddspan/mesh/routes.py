@@ -12,17 +12,32 @@ from oddspan.mesh.medians import MedianFlash
 from oddspan.mesh.meter import Meter
 from oddspan.mesh.timetable import USUAL_SWEEPS
 from oddspan.protocol.battery import NO_NEWS, LastNews
+from oddspan.protocol.radio import LIFE_BITS
 from oddspan.protocol.recorded import Archive
 from oddspan.site.learning import Learner
 
 ScheduleId = tuple[int, int]
-"""The row of the gateway that made it, and the round. An installer's has -1, less its revision."""
+"""Its author, and the round in which it was made. An installer's has -1, less its revision."""
 NO_SCHEDULE: Final = (0, -(2**20))
 WAKERS: Final = 2
 """So many of a sensor's fallback ways send it wake-ups and notices. With all, hubs would hear only
 collisions."""
 UNDECIDED: Final = 2**31
 """The start of a schedule that is still being sent."""
+
+
+def author(row: int, life: int) -> int:
+    """Begins the name of a gateway's schedule or plan. With no `life` it is the row, which is far shorter.
+
+    A simulated gateway can live a round twice, and make something else in it, while a sensor on another
+    host keeps the first. So each life of its host has authors of its own.
+    """
+    return (row + 1) << LIFE_BITS | life if life else row
+
+
+def row_of(schedule: ScheduleId) -> int:
+    """Of the gateway that made it."""
+    return (schedule[0] >> LIFE_BITS) - 1 if schedule[0] >> LIFE_BITS else schedule[0]
 
 
 def write_schedule(out: Writer, schedule: ScheduleId) -> None:
@@ -67,7 +82,7 @@ NOTICE_BYTES: Final = 2
 
 def tag_of(schedule: ScheduleId) -> int:
     """A byte that tells it from the schedules made about the same time, also by the gateways around."""
-    return (schedule[1] + 37 * schedule[0]) % 256
+    return (schedule[1] + 37 * row_of(schedule)) % 256
 
 
 def notice_of(schedule: ScheduleId, start: int) -> ScheduleNotice | None:

@@ -1,6 +1,5 @@
-"""What a node keeps of its flash when its host starts again.
+"""What a node keeps when new firmware gives it new routes: all that it has recorded, learned and spent.
 
-If new firmware gives it new routes, it keeps all that it has recorded, learned and spent.
 Flash is an array of fields. Those named here keep their places and their forms in every version, so they can
 be read from a flash whose routes no longer decode.
 """
@@ -17,16 +16,6 @@ _LASTING: Final = {
     Flash: {"calibration", "learner", "meter", "archive", "is_lively", "news", "last_round"},
     GatewayFlash: {"wear", "spent", "logbook"},
 }
-
-
-def without_plans(flash: bytes) -> bytes:
-    """A sensor's. Its host may play rounds again, and a gateway would name other plans after them."""
-    try:
-        fields = msgspec.msgpack.decode(flash, type=list[Raw])
-    except msgspec.DecodeError:  # It is empty, as for a sensor without a path, or else its boot judges it.
-        return flash
-    named = zip(Flash.__struct_fields__, fields, strict=False)
-    return msgspec.msgpack.encode([None if name in ("plan", "briefing") else own for name, own in named])
 
 
 def upgraded(former: bytes, fresh: bytes, is_gateway: bool) -> bytes:

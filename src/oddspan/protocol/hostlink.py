@@ -12,6 +12,9 @@ from msgspec import Meta, Struct
 from oddspan.protocol.downloads import LogEnd, Playing, Waiting
 from oddspan.protocol.messages import GatewayToStation, Milliseconds, Slot, StationToGateway
 from oddspan.protocol.names import Tick
+from oddspan.protocol.radio import LIFE_BITS
+
+Life = Annotated[int, Meta(ge=0, lt=2**LIFE_BITS)]
 
 
 class Outage(Struct, frozen=True, tag="outage"):
@@ -34,6 +37,8 @@ class HostToStation(GatewayToStation):
     """It waits for the others, as the station that it obeys has said."""
     earliest: Slot | None = None
     """While it waits to start: how far it can go back, to play again the rounds that got no verdict."""
+    life: Life = 0
+    """While it waits to start: the number that it has drawn for this life."""
 
     def gateways(self) -> set[int]:
         return super().gateways().union(outage.gateway for outage in self.outages)
@@ -55,6 +60,8 @@ class StationToHost(StationToGateway):
     """The host may not start until its file is placed after this."""
     dated: tuple[Tick, Milliseconds] | None = None
     """The last saved round and its time, or else round 0 and when the log was made."""
+    first_life: Life = 0
+    """Of this host. Only the leader of a log's first term says it, so no two lives ever hear their own."""
 
 
 class Heard(Struct, array_like=True, tag="heard"):
@@ -83,3 +90,5 @@ class Plays(Struct, array_like=True, tag="plays"):
     """The `[readings]` by which its sensors read."""
     placing: int = 0
     """That of the readings file which they read."""
+    log: str = ""
+    """That whose rounds they count. Each log has first lives of its own."""

@@ -15,7 +15,7 @@ from oddspan.mesh.planner.graph import HUB_LINKS
 from oddspan.mesh.planner.trunk import Traffic
 from oddspan.mesh.planner.wear import SHIFT_ROUNDS
 from oddspan.mesh.surveys import Surveys
-from oddspan.mesh.upgrade import upgraded, without_plans
+from oddspan.mesh.upgrade import upgraded
 from oddspan.protocol.health import hops_and_parents
 from oddspan.protocol.life import MOST_HOPS
 from oddspan.protocol.radio import Firmware
@@ -93,9 +93,9 @@ class Installer:
             for node, each in fresh.items()
         }
 
-    def resume(self, saved: Mapping[int, bytes]) -> dict[int, bytes]:
-        """The flash with which its nodes go on from a checkpoint."""
-        return {n: each if self._raw or n in self._row else without_plans(each) for n, each in saved.items()}
+    def begin_life(self, life: int) -> None:
+        """For each gateway that boots from now on, under this revision or a later one."""
+        self._configs.life = life
 
     def announce(self) -> None:
         """Tell the running gateways that its revision is in force."""

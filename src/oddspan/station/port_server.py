@@ -15,6 +15,7 @@ from oddspan.api.holdings import Holding
 from oddspan.errors import DecodeError
 from oddspan.log.decision import Decision
 from oddspan.log.membership import SEATS
+from oddspan.log.replica import FIRST_TERM
 from oddspan.net.config import FEED_PEER, Cluster
 from oddspan.protocol.hostlink import HostToStation, StationToHost
 from oddspan.protocol.messages import (
@@ -80,7 +81,8 @@ class PortServer:
         self._replied_s: dict[int, float] = {}
         self._due_on: int | None = None
         """The running clock in whose ticks revisions are due."""
-        self._met: set[int] = set()
+        self._met: dict[int, int] = {}
+        """The life in which it first heard each host."""
         self._missed = 0
         """How many rounds the hosts had begun when it first heard them."""
         self._in_the_dark = False
@@ -242,7 +244,7 @@ class PortServer:
 
     def _meet(self, host: int, report: HostToStation) -> None:
         """Once it is judging, a further host that is not ahead shows no round that it has missed."""
-        self._met.add(host)
+        self._met[host] = report.life
         begun = -(-report.slot // self._round_slots)
         if self.first_new == ENDLESS_ROUNDS:
             self._missed = max(self._missed, begun)
@@ -351,6 +353,8 @@ class PortServer:
             last, start_ms = self.log_view.last, self.log_view.start_ms
             reply.dated = (last[0].tick, last[1]) if last else (0, start_ms) if start_ms else None
             reply.hold, reply.end = peer in self.peers.apart, self.placer.end_for(peer)
+            if self.clock.term == FIRST_TERM and self.log_view.saving and not self.log_view.last_loss:
+                reply.first_life = self._met.get(peer, 0)
 
     def _may_start(self, peer: int, report: GatewayToStation) -> bool:
         """Only a station that conducts can borrow the revisions that it lacks."""

@@ -8,12 +8,11 @@ from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 
 import pytest
-from msgspec import msgpack, structs
+from msgspec import structs
 
 from harness.downloads import Rig
 from harness.sites import random_site
 from oddspan.launch.ports import Ports
-from oddspan.mesh.routes import Flash
 from oddspan.net.config import Cluster, Hosts, Station, host_index, host_name
 from oddspan.net.keys import make_keys
 from oddspan.net.transport import Endpoint, Handler
@@ -21,10 +20,8 @@ from oddspan.protocol.hostlink import HostToStation, StationToHost
 from oddspan.protocol.wire import Finish
 from oddspan.sim.border import Crossing
 from oddspan.sim.host.announcing import announced
-from oddspan.sim.host.checkpoint import Checkpoint
 from oddspan.sim.host.host import LockstepHost
 from oddspan.sim.host.paced import PacedHost
-from oddspan.sim.installer import Installer
 from oddspan.sim.local import play
 from oddspan.sim.outputs import MeterTotals, merge
 from oddspan.station.port_server import PortServer
@@ -213,33 +210,6 @@ def test_a_restarted_cluster_plays_no_round_again_and_a_host_far_behind_jumps(tm
             assert len({answer.round for answer in after.answers}) < 900
 
     asyncio.run(main())
-
-
-def test_no_sensor_holds_a_plan_whose_name_a_restarted_gateway_could_give_again(
-    tmp_path, cluster, monkeypatch
-):
-    """That may be a deputy on another host, whose flash is older. A sensor that is off boots later."""
-    site = random_site(tmp_path / "site", "strip", 120, rounds=3000, loss=0)
-    cluster, boot, booted = with_hosts(cluster, 1, speed=300), Installer.boot, {}
-
-    def plans(flash):
-        held = (msgpack.decode(flash[sensor], type=Flash) for sensor in range(site.sensors))
-        return {plan[0] for each in held for plan in (each.plan, each.briefing) if plan and plan[1]}
-
-    def booting(installer, node, flash):
-        return boot(installer, node, booted.setdefault(node, flash))
-
-    async def main():
-        async with port_server_of(cluster, site) as before, serving(cluster, site, 0):
-            await until(lambda: len(before.decisions) >= 5)
-        saved = msgpack.decode((cluster.folder("host-0") / "checkpoint").read_bytes()[32:], type=Checkpoint)
-        assert max(plans(saved.flash))[1] >= 0
-        monkeypatch.setattr(Installer, "boot", booting)
-        async with port_server_of(cluster, site) as after, serving(cluster, site, 0):
-            await until(lambda: after.answers)
-
-    asyncio.run(main())
-    assert plans(booted) == set()
 
 
 def test_a_host_that_is_stopped_amid_its_answers_stays_until_the_round_has_its_verdict(tmp_path, cluster):

@@ -22,7 +22,10 @@ from oddspan.mesh.marks import SENSOR_MASK
 from oddspan.mesh.routes import ScheduleId, SensorCluster, read_marks, write_marks
 
 QuestionId = tuple[int, int, int]
-"""A gateway's row, the round in which it asked, and the call's number: 0 for a standing plan."""
+"""Who asked, in which round, and the call's number: 0 for a standing plan.
+
+A plan is kept, so it has an author, like a schedule. A call lasts one round, and has its gateway's row.
+"""
 _OLDEST_ROUNDS: Final = 1 << 31
 FIRST_PLAN: Final = (0, -1, 0)
 """The installer's, which needs no knowledge of the readings."""

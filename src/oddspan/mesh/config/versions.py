@@ -127,6 +127,8 @@ class MeshConfigs:
     def __init__(self, site: Site) -> None:
         self._layouts, self._seen = MeshLayouts(), 0
         self.current = self.of(site)
+        self.life = 0
+        """That of the process, as in `routes.author`."""
 
     def of(self, site: Site) -> MeshConfig:
         later, surveys = site.lineage()[self._seen :], self._layouts.sites

@@ -454,7 +454,7 @@ class Gateway:
     def _close(self, finish: Finish | None) -> Steps[None]:
         link, collector, shifts = self.link, self.collector, self.shifts
         if finish and finish.plan and (not self._plan or [finish.plan] != self._plan.queries):
-            self._plan = Question((self._row, link.round, 0), [finish.plan])
+            self._plan = Question((shifts.author, link.round, 0), [finish.plan])
             collector.questions[self._plan.name] = self._plan.queries
             for name in [each for each in collector.questions if not each[2]][:-_KEPT_PLANS]:
                 del collector.questions[name]

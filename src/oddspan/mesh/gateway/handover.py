@@ -15,7 +15,7 @@ from oddspan.mesh.gateway.deposits import opened
 from oddspan.mesh.gateway.shifts import GatewayFlash, Schedule, Shifts
 from oddspan.mesh.planner.graft import gather_orphans, graft
 from oddspan.mesh.planner.trunk import Traffic
-from oddspan.mesh.routes import NO_SCHEDULE, UNDECIDED, Route
+from oddspan.mesh.routes import NO_SCHEDULE, UNDECIDED, Route, row_of
 from oddspan.protocol.wire import Deposit
 
 
@@ -44,7 +44,7 @@ def adopt(
     ledger.ranked -= altered
     names = {theirs.current.routes[node].schedule for node in known}
     still_serves = own.name in names or mesh in unheard or (not known and own.name != NO_SCHEDULE)
-    if own.name[0] == mesh and known <= own.routes.keys() and still_serves:
+    if row_of(own.name) == mesh and known <= own.routes.keys() and still_serves:
         changed = {node for node in known if theirs.current.routes[node] != own.routes[node]}
         _reinstate(ledger, theirs, changed if own.name in names else known & theirs.unmended, number)
         # A sensor holds one coming route, so the deputy's has voided any receipt for this gateway's.
@@ -111,7 +111,8 @@ def regraft(
     """Have all its sensors' reports come here from the round `start`. `gateways` are all that it has had."""
     ledger, graph = shifts.ledger, shifts.graph
     before = ledger.current.routes
-    routes = before | (orphans := gather_orphans(graph, shifts.tries, before, gateways, (graph.row, number)))
+    orphans = gather_orphans(graph, shifts.tries, before, gateways, (shifts.author, number))
+    routes = before | orphans
     routes = {node: route for node, route in routes.items() if node in graph.positions}
     ledger.current.routes = routes
     for node, route in list(graft(graph, shifts.tries, routes, absent, traffic, shunned).items()):

@@ -36,7 +36,9 @@ from oddspan.mesh.routes import (
     ScheduleId,
     ScheduleNotice,
     TrunkRole,
+    author,
     notice_of,
+    row_of,
 )
 from oddspan.mesh.timetable import CENSUS_ROUNDS, RECOUNT_PERIOD
 
@@ -101,11 +103,11 @@ class Schedule(Struct, array_like=True):
         draft: ScheduleDraft,
         graph: Graph,
         config: MeshConfig,
-        made: int,
+        name: ScheduleId,
         start: int,
         uncounted: Container[int] = (),
     ) -> "Schedule":
-        name, routes = (graph.row, made), {}
+        routes = {}
         for node, route in draft.routes.items():
             cluster = route.cluster and route.cluster._replace(marks=config.marks(route.cluster.members))
             routes[node] = replace(
@@ -174,6 +176,8 @@ class GatewayFlash(Struct, array_like=True):
     logbook: Logbook = field(default_factory=Logbook)
     foreign_sensors: set[int] = set()
     medians: MedianLedger | None = None
+    life: int = 0
+    """As in `author`. It is given one at each boot."""
 
 
 def _record(shape: tuple[int, ...]) -> np.dtype[np.void]:
@@ -252,6 +256,10 @@ class Shifts:
         self._lead = graph.size // UPDATES_A_ROUND + _NOTICE_ROUNDS + _TAIL_ROUNDS
 
     @property
+    def author(self) -> int:
+        return author(self.graph.row, self.ledger.life)
+
+    @property
     def latest(self) -> Schedule:
         return self.ledger.coming or self.ledger.current
 
@@ -286,7 +294,7 @@ class Shifts:
 
     def has_lost(self, schedule: ScheduleId) -> bool:
         """Whether this gateway made that schedule after the flash from which it has booted."""
-        later = schedule[0] == self.graph.row and schedule[1] > self.latest.name[1]
+        later = row_of(schedule) == self.graph.row and schedule[1] > self.latest.name[1]
         return later and all(route.schedule != schedule for route in self.ledger.current.routes.values())
 
     def save(self) -> GatewayFlash:
@@ -359,7 +367,8 @@ class Shifts:
     def note_report(self, schedule: ScheduleId, aggregators: Set[int], sensors: Set[int]) -> None:
         """Whole clusters can miss a start. Their old seats go on working, so only their labels show it."""
         ledger, current = self.ledger, self.ledger.current
-        is_former = schedule[0] == self.graph.row and schedule[1] < current.name[1]
+        is_own = row_of(schedule) == self.graph.row
+        is_former = is_own and schedule[1] <= current.name[1] and schedule != current.name
         if is_former and not ledger.coming and not aggregators <= ledger.owed:
             known = (sensors | aggregators) & current.routes.keys() & self.graph.positions.keys()
             ledger.owed |= {node for node in known if current.routes[node].schedule == current.name}
@@ -463,7 +472,7 @@ class Shifts:
 
     def _is_named(self, number: int) -> bool:
         """Whether a graft has named clusters after this round. A schedule's would be taken for those."""
-        name = self.graph.row, number
+        name = self.author, number
         return any(route.schedule == name for route in self.ledger.current.routes.values())
 
     def _is_dying(self, number: int, missing: dict[int, int]) -> bool:
@@ -634,7 +643,8 @@ class Shifts:
             node for node, new in draft.fallbacks.items() if new != ledger.fallbacks.get(node)
         }
         self.wayless = fallback.outdone(self.graph, self.tries, ledger.fallbacks, draft.fallbacks)
-        ledger.coming = Schedule.of(draft, self.graph, config, number, UNDECIDED, self.estimates.uncounted())
+        name, uncounted = (self.author, number), self.estimates.uncounted()
+        ledger.coming = Schedule.of(draft, self.graph, config, name, UNDECIDED, uncounted)
         ledger.fallbacks, ledger.owed, ledger.measured = draft.fallbacks, set(draft.fallbacks), True
 
     def note_receipts(self, receipts: Mapping[int, bytes]) -> None:

@@ -1,4 +1,4 @@
-"""Which neighbours' radios a paced host may hear, when they play other revisions or files. No I/O.
+"""Which neighbours' radios a paced host may hear, when they play other revisions, files or logs. No I/O.
 
 Letters cross between hosts, and a sensor's stamp is only a number. So a host keeps track of every revision
 that may have written to its sensors' flash, though it may not know them all. If the log turns out to lack
@@ -6,6 +6,8 @@ one, as after a restore, its nodes are installed afresh, and until then no bette
 """
 
 from collections.abc import Iterable, Sequence
+
+from msgspec import structs
 
 from oddspan.protocol.hostlink import Mark, Plays
 
@@ -31,16 +33,14 @@ class Marks:
     def note(self, host: int, plays: Plays) -> None:
         self._neighbours[host] = plays
 
-    def admit(
-        self, host: int, manner: str, placing: int, digests: Sequence[bytes], informed: bool
-    ) -> list[Mark] | None:
+    def admit(self, host: int, own: Plays, digests: Sequence[bytes], informed: bool) -> list[Mark] | None:
         """The neighbour's marks, or None if it must not be heard.
 
-        `manner` and `placing` are this host's own. One that is not `informed` by a station may be behind.
+        The two must play the same. A host that is not `informed` by a station may be behind.
         """
         if (plays := self._neighbours.get(host)) is None:
             return []
         fitting = (
             mark.among(digests) or (mark.revision >= len(digests) and not informed) for mark in plays.marks
         )
-        return plays.marks if plays.manner == manner and plays.placing == placing and all(fitting) else None
+        return plays.marks if structs.replace(plays, marks=own.marks) == own and all(fitting) else None

@@ -12,6 +12,10 @@ running radio can live a slot twice, and the protocol's exactness rests on that:
 each remember another report of the same round. So a host says nothing to a neighbour until it knows which
 frames that neighbour has had from its earlier lives, and its nodes have booted after the last of them.
 
+Plans and schedules outlast a boot, and travel further than to a neighbour. Their names hold their rounds,
+and no host can know how far its earlier lives came. So each life draws a number, which goes in those names
+too. Only the first life that a new log meets does without, and so sends just what a real mesh would.
+
 It plays the site's revisions as the stations tell them. Its folder gives readings and events, and a first
 guess at revision 0. It keeps the later ones, in case the station that next starts it has missed them. A
 revision may need the readings copied to a scratch file again. Without room for that, the host plays the
@@ -21,6 +25,7 @@ revision that it has, and keeps trying.
 import asyncio
 import logging
 import math
+import secrets
 import time
 from asyncio import CancelledError
 from collections.abc import Iterable
@@ -41,7 +46,7 @@ from oddspan.protocol.downloads import Stated
 from oddspan.protocol.hostlink import Heard, HostToStation, Mark, Plays, StationToHost
 from oddspan.protocol.kept import KeptRevisions
 from oddspan.protocol.messages import NEVER, REPORT_S, Words, stage
-from oddspan.protocol.radio import SLOTS_PER_SECOND
+from oddspan.protocol.radio import LIFE_BITS, SLOTS_PER_SECOND
 from oddspan.protocol.revisions import lent
 from oddspan.protocol.wire import Finish
 from oddspan.readings.cache import NoScratchError
@@ -81,6 +86,10 @@ def next_turn_s(cluster: Cluster, index: int, running_s: float) -> float:
     return SAME_TURN_S + (turn_s - running_s - SAME_TURN_S) % period_s
 
 
+def draw_life() -> int:
+    return 1 + secrets.randbelow(2**LIFE_BITS - 1)
+
+
 class NewLogError(Exception):
     """The stations have another log or placing than the host has played. It must be made anew."""
 
@@ -105,6 +114,7 @@ class PacedHost(Host):
         """It has all the revisions of the stations that it reaches, and reaches some."""
         self._stale = False
         """Its nodes must be made anew, as when they hold letters of a revision that the log lacks."""
+        self._life, self._is_first_life = draw_life(), False
         self._marks = Marks()
         self._download = FilePlacement(
             site, Stated(cluster.first_round, cluster.answer, cluster.rewind), FileTallies(folder)
@@ -142,8 +152,7 @@ class PacedHost(Host):
         flash = usable.flash_for(share.world.nodes, share.installer.fingerprint) if usable else None
         self._recommissioned = current is not None and flash is None
         former = usable.lasting_flash if usable else {}
-        installer = share.installer
-        self._world = share.with_flash(installer.resume(flash) if flash else installer.recommission(former))
+        self._world = share.with_flash(flash or share.installer.recommission(former))
         self._medians.restore(usable.medians if usable else KeptMedians())
         self._marks.held = list(usable.marks) if usable and (flash or former) else []
         self._around, self._latest, self._changes = dict(share.around), share, list[WorldChange]()
@@ -165,7 +174,7 @@ class PacedHost(Host):
 
     def _tell_neighbours(self, hosts: Iterable[int]) -> None:
         share, marks = self._share, self._marks
-        plays = Plays(marks.held, share.world.manner, self._download.number)
+        plays = Plays(marks.held, share.world.manner, self._download.number, self._client.log)
         for host in hosts:
             self._endpoint.send(host_name(host), plays)
 
@@ -393,7 +402,8 @@ class PacedHost(Host):
             met = self._met >= self._border.neighbours.keys()
             if (now_s > meet_until_s or met) and now_s >= self._report_due_s:
                 self._report_due_s = now_s + REPORT_S * stretch(self._cluster)
-                self._report(HostToStation(self._saved_slot, running=False, earliest=self._earliest))
+                ready = HostToStation(self._saved_slot, running=False, earliest=self._earliest)
+                self._report(structs.replace(ready, life=self._life))
             await self._change(REPORT_S / 4)
 
     @property
@@ -422,7 +432,8 @@ class PacedHost(Host):
         if rebooting:
             log.info("rebooting every node in round %d", slot // world.round_slots)
             self._gauge.reboot(slot // world.round_slots)
-        if rebooting or slot:
+        self._share.installer.begin_life(0 if self._is_first_life else self._life)
+        if rebooting or slot or not self._is_first_life:
             self._running = False
             self._renew_border()
             slot = min(slot, world.rounds * world.round_slots)
@@ -525,6 +536,7 @@ class PacedHost(Host):
             self._notices.append((station, reply))
             self._informed = False
         self._client.hear(station, reply)
+        self._is_first_life |= reply.first_life == self._life
         if reply.dated:
             self._follow_dates(Dated(*reply.dated), reply)
         if self._running:
@@ -583,7 +595,8 @@ class PacedHost(Host):
     def _admits(self, host: int, crossing: Crossing) -> bool:
         slot, digests = (crossing.frames or crossing.acks)[0][0], self._follower.history.digests
         world = self._medium.world_in(slot) if self._running else self._world
-        marks = self._marks.admit(host, world.manner, self._download.number, digests, self._informed)
+        own = Plays([], world.manner, self._download.number, self._client.log)
+        marks = self._marks.admit(host, own, digests, self._informed)
         if marks is None:
             return False
         if self._marks.add(marks, digests):
