@@ -5,13 +5,18 @@ from unittest.mock import patch
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from harness.known import cases, known_issue, symptom
+from harness.mesh.trunks import no_new_schedule
 from harness.patches import booted, watched
 from harness.scenes import event, played, power, routes_of, subtree, unreached
 from harness.sites import random_readings, random_site, write_site
+from oddspan.mesh.downlink import Forwarder
 from oddspan.mesh.gateway.shifts import Shifts
 from oddspan.mesh.mac import beacons
+from oddspan.mesh.routes import TrunkRole
+from oddspan.mesh.timetable import CALM_SWEEPS, MOST_SWEEPS
 from oddspan.protocol.radio import TAKE_TIME
 
 SENSORS = 400
@@ -173,6 +178,37 @@ def test_a_long_round_that_is_deaf_for_its_first_seconds_keeps_the_clock(tmp_pat
     deaf = event(site, 2, 0, "link_loss", -1, -1, 1.0), event(site, 2, 25, "link_loss", -1, -1, 0)
     with patch.object(beacons, "invite", lambda *_: iter(())):
         assert list(map(len, lost(site, *deaf)[2:])) == [site.sensors, 0, 0, 0]
+
+
+def test_a_relay_that_its_trunk_has_forgotten_keeps_the_clock_of_long_rounds_by_its_seat(tmp_path):
+    """A deputy's graft can stay in a sensor, if its own gateway is back before the deposit is made."""
+
+    def grafted(sensor):
+        if (route := sensor.held.route).seat and sensor.link.node % 4 == 0:
+            sensor.held.route = replace(route, role=TrunkRole(route.seat.parent, 40, 20, 40, ()))
+        return sensor
+
+    site = random_site(tmp_path, "strip", 40, rounds=10, loss=0, round_seconds=120)
+    with booted(grafted), no_new_schedule():
+        assert not any(lost(site))
+
+
+@known_issue("it has left the fallback, and keeps only the notes of such a load")
+def test_a_reading_that_a_sensor_takes_after_its_fallback_goes_on(tmp_path, hops):
+    """In a small mesh a late sweep can meet a cell of the downlink. Here each one does."""
+    site = write_site(tmp_path, random_readings(2, 8), [(0, 1), (0, 2)], loss=0)
+    with booted() as sensors:
+        played(site, rounds=1)
+    cells = sensors[0].link.timetable.fallback_cells(sensors[0].held.fallback.rank, MOST_SWEEPS)
+    outage = (
+        event(site, 6, 0, "link_loss", 0, 1, 1),
+        event(site, 6, cells[CALM_SWEEPS] / 100, "link_loss", 0, 1, 0),
+    )
+    with patch.object(Forwarder, "own_slots", lambda *_: list(cells)):
+        lacked = lost(site, *outage)[6]
+    assert (6, 1, {1}) in hops
+    with symptom():
+        assert not lacked
 
 
 @pytest.fixture(scope="module")

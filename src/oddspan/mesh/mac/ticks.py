@@ -7,7 +7,10 @@ from oddspan.protocol.radio import SEND, Steps
 
 
 def keep_time(link: Link, route: Route) -> Steps[None]:
-    """A family's turn comes as long before the wave's end as its confirmation after the round's start."""
+    """A family's turn comes as long before the wave's end as its confirmation after the round's start.
+
+    A relay has a seat too, and takes that one's tick if it has missed the trunk's.
+    """
     timetable, role, seat = link.timetable, route.role, route.seat
     for start in timetable.ticks:
         end = min(start + timetable.trunk_end, timetable.round_slots - 2)
@@ -16,13 +19,14 @@ def keep_time(link: Link, route: Route) -> Steps[None]:
             turns[start + role.lead] = link.node
         if role and role.lead:
             turns[start + role.lead - role.gap] = role.parent
-        elif seat:
-            turns[end - seat.family.confirmation(0)] = seat.parent
+        if seat:
+            turns.setdefault(end - seat.family.confirmation(0), seat.parent)
+        has_time = False
         for slot, sender in sorted(each for each in turns.items() if each[0] <= end):
             if sender == link.node:
                 yield from link.broadcast(slot, b"")
                 yield from link.listen(sender, (slot + 1,))
-            elif slot >= link.now and (yield from _hear(link, sender, slot)):
+            elif not has_time and slot >= link.now and (has_time := (yield from _hear(link, sender, slot))):
                 yield from link.take_time()
 
 
