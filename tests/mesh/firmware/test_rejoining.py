@@ -1,18 +1,23 @@
 """Sensors that have lost the clock are back soon, and cost others nothing."""
 
+from itertools import groupby, pairwise
 from unittest.mock import patch
 
 import numpy as np
 import pytest
 
 from harness.mesh.trunks import cut, long_strip, no_new_schedule
+from harness.patches import watched
 from harness.scenes import event, played, power, routes_of, unreached
 from harness.sites import random_readings, random_site, write_site
 from oddspan.mesh.collect.cargo import Topic
 from oddspan.mesh.gateway.shifts import Shifts
 from oddspan.mesh.mac import beacons
+from oddspan.mesh.mac.link import Link
 from oddspan.mesh.rollcall import RollCall
+from oddspan.mesh.timetable import TRAIN_LANES, Timetable
 from oddspan.site.model import FaultEvent
+from oddspan.site.survey import Extent
 
 
 @pytest.mark.parametrize("gateway_later", [0, 80])
@@ -121,3 +126,27 @@ def test_a_rebooted_sensor_is_back_though_it_has_lost_both_common_frequencies_an
     reboot = power(site, [node], off, 5, "off") + power(site, [node], off + 1, 5, "on")
     decisions = played(site, jam, *reboot).decisions
     assert np.mean([node in unreached(each) for each in decisions[-50:]]) < 0.1
+
+
+@pytest.mark.parametrize("round_seconds", [20, 30, 60, 120])
+def test_a_sensor_that_has_long_scanned_blindly_meets_every_lane_of_rare_trains(round_seconds):
+    """Those come in one round of six. Its pause may divide the round, or twice the round."""
+    timetable = Timetable.of(100 * round_seconds, Extent(5, 8, 8, 8))
+    scans, slot, met = beacons.scan_blindly(Link(7, timetable), 100, 8, 0), 0, set()
+    while slot < 300 * timetable.round_slots:
+        _, delay, slots, _ = next(scans)
+        number, offset = divmod(slot := slot + delay + slots, timetable.round_slots)
+        if number > 70 and not number % 6:
+            met.add((offset - 1 - timetable.trains) // timetable.train_slots)
+    assert met >= set(range(TRAIN_LANES))
+
+
+def test_the_rare_trains_for_a_sensor_that_has_long_been_off_take_each_lane_in_turn(tmp_path):
+    """It may hear only some, and the last is of use only if it knows for how long it was off."""
+    site = random_site(tmp_path, "chain", 8, rounds=190, degree=4, loss=0)
+    with watched(beacons, "invite", lambda link, lane, *_: (link.round, lane)) as trains:
+        played(site, *power(site, [7], 5, 1, "off"))
+    lanes = [lane for number, lane in trains if number > 90]
+    turns = [lane for lane, _ in groupby(lanes)]
+    assert len(turns) >= TRAIN_LANES
+    assert all((later - lane) % TRAIN_LANES == 1 for lane, later in pairwise(turns))

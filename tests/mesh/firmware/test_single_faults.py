@@ -12,6 +12,7 @@ from harness.mesh.trunks import no_new_schedule
 from harness.patches import booted, watched
 from harness.scenes import event, played, power, routes_of, subtree, unreached
 from harness.sites import random_readings, random_site, write_site
+from oddspan.mesh.collect.fallback import Sweeper
 from oddspan.mesh.downlink import Forwarder
 from oddspan.mesh.gateway.shifts import Shifts
 from oddspan.mesh.mac import beacons
@@ -195,7 +196,7 @@ def test_a_relay_that_its_trunk_has_forgotten_keeps_the_clock_of_long_rounds_by_
 
 @known_issue("it has left the fallback, and keeps only the notes of such a load")
 def test_a_reading_that_a_sensor_takes_after_its_fallback_goes_on(tmp_path, hops):
-    """In a small mesh a late sweep can meet a cell of the downlink. Here each one does."""
+    """A late sweep can meet a cell that it keeps for the downlink or for a detour. Here each one does."""
     site = write_site(tmp_path, random_readings(2, 8), [(0, 1), (0, 2)], loss=0)
     with booted() as sensors:
         played(site, rounds=1)
@@ -204,7 +205,10 @@ def test_a_reading_that_a_sensor_takes_after_its_fallback_goes_on(tmp_path, hops
         event(site, 6, 0, "link_loss", 0, 1, 1),
         event(site, 6, cells[CALM_SWEEPS] / 100, "link_loss", 0, 1, 0),
     )
-    with patch.object(Forwarder, "own_slots", lambda *_: list(cells)):
+    with (
+        patch.object(Sweeper, "cells", lambda *_: cells[:CALM_SWEEPS]),
+        patch.object(Forwarder, "own_slots", lambda *_: list(cells[CALM_SWEEPS:])),
+    ):
         lacked = lost(site, *outage)[6]
     assert (6, 1, {1}) in hops
     with symptom():

@@ -207,6 +207,8 @@ class AbsenceTracker:
                 continue
             until, tried = number + period * effort.trains, self._tried.setdefault(sensor, Counter())
             first = HELPERS_LANE if age < _PARENTS_LANES_ROUNDS else draw(TRAIN_LANES, sensor, number)
+            if effort.helpers == 1:  # A run of poor draws would keep it out for hours.
+                first = (sensor + tried.total()) % TRAIN_LANES
             regional, away = sensor in self._regional, number - self.since[sensor]
             # One helper knocks, since that takes the only cell in which a route could come.
             knocks = regional and away >= _AWAKE_ROUNDS and sensor not in self._answered

@@ -179,15 +179,20 @@ def scan_in_time(link: Link, wakers: Iterable[Neighbour]) -> Steps[Beacon | None
 
 def scan_blindly(link: Link, rank: int, neighbours: int, last_round: int) -> Steps[Beacon]:
     """It keeps each frequency for a round. The longer it has scanned, the longer it may have been off."""
-    round_slots, slots = link.timetable.round_slots, 0
+    round_slots, length, slots, rounds = link.timetable.round_slots, link.timetable.train_slots, 0, 0
     while True:
-        rounds = slots // round_slots
-        stride = link.timetable.train_slots * (_LATE_TRAINS if rounds >= _EAGER_ROUNDS else 1)
+        before, rounds = rounds, slots // round_slots
+        trains = _LATE_TRAINS if rounds >= _EAGER_ROUNDS else 1
+        # Once in a round it draws its pause, or it could meet the same lane in every round.
+        stride, pause = (
+            length * trains,
+            length * (trains - (rounds > before and draw(trains, link.node, rounds, 1))),
+        )
         on = [_COMMON[rounds >= _FIRST_ROUNDS and not draw(3, link.node, rounds)]]
         if rounds >= _COMMON_ROUNDS and not draw(_MOVING_PART, link.node, rounds, 0):
             off_rounds = draw(1 + rounds * (rounds >= _EAGER_ROUNDS), link.node, -rounds)
             on.append(_lane_frequency(TRAIN_LANES - 1, last_round + off_rounds + rounds))
-        heard = yield SCAN, stride - len(on), 1, on[0]
+        heard = yield SCAN, pause - len(on), 1, on[0]
         for each in on[1:]:
             heard = heard or (yield SCAN, 0, 1, each)
         if beacon := (yield from _read(link, heard, round_slots)):
@@ -196,7 +201,7 @@ def scan_blindly(link: Link, rank: int, neighbours: int, last_round: int) -> Ste
                 link.enter(link.base + link.now - 1)
                 link.now += 1
             return beacon._replace(onward=())  # Its flood has outlasted the lanes.
-        slots += stride
+        slots += pause
 
 
 def _read(link: Link, heard: Scanned | None, error: int) -> Steps[Beacon | None]:
