@@ -102,7 +102,7 @@ On seeds 0 to 7 and 100 to 115, all 10,142 medians were right. Every one that ha
 Those runs came before the last change to revisions. They are too few to show 99.99% by themselves, and bound the share of late ones at about 3 in 10,000. Seed 5 found that a sensor which died in its very first block had no gap for that time.
 
 Seeds 3000 to 3019 added 8,583 medians on a later mesh, none wrong and none late. With the 11,950 that had been checked before, that bounds the late ones at 1.5 in 10,000, with 95% confidence. The promise needs 30,000.
-In seed 3002 a sensor that was off through a change of resolution had its letter only over 144 rounds after its return, and so one more `revised` gap than the trial expects.
+In seed 3002 a sensor that was off through a change of resolution had one more `revised` gap than the trial expects, as it [was slow to find the clock](bugs/long-absent-sensor-met-no-train.md).
 
 Two faults came from elsewhere. A host in lockstep names no revision, so the station refused the medians of any run with one. And the simulation of real gateways wrote real files into the working directory.
 

@@ -1,0 +1,33 @@
+# Names that no restarted host can give again
+
+## The problem
+
+A report says which plan it answers and which schedule's clusters it counts. Both were named by a gateway's row and a round, which is enough for a real gateway, as its time never goes back.
+A simulated one can live a round twice. [Two earlier fixes](bugs/two-plans-had-one-name.md) tried to keep the two lives apart, and each left a case open.
+
+The first life's names can be in a running host that a partition hides, in any host's checkpoint, and in a deposit at a station. A host with an old or empty folder cannot know how far that life came.
+
+## Options
+
+Only the last was built. The others were judged on paper.
+
+| option | against |
+|---|---|
+| A checksum of the contents in each name | It changes every frame, and real meshes would pay for a fault of the simulator |
+| A restarted host waits until it has heard from all others | One dead host would stop all restarts. An old checkpoint can still come back later |
+| A gateway names nothing far beyond the log's end, and a new life waits out that margin | The mesh could not plan while the stations cannot save, and a restore takes the log's end back |
+| Each life is announced, and every host drops the names that it could give again | Names are also in parcels under way and in deposits. Every border would have to pause at each restart, and each host would track all others |
+| Lives are counted in the checkpoint | An old folder gives a number again, so the hosts would still have to find that out |
+| Names bear a drawn number only for a life's first rounds | Nothing bounds how far an earlier life ran ahead |
+| **Each life draws 24 bits, which go in all its names. One life of each host does without** | Longer reports after a restart |
+
+A name that is unique needs no rule about where it may travel. So the rule that dropped plans from checkpoints is gone. Two lives draw the same number once in 16 million times, and only then are they as exposed as all were before.
+
+## Who may do without
+
+A run without restarts must send what a real mesh would, so one life keeps the bare row. It must be only one. "It starts in round 0 without a checkpoint" holds for any number of them.
+
+A term belongs to one start of one station. So the leader of a log's very first term remembers the life in which it first heard each host, and says so while it has a pair. No other station ever does.
+Hosts of two logs do not hear each other, as each log has such lives. Hosts in lockstep never restart, and need no number.
+
+If another station than the first wins the first election, or the stations restart before the hosts start, even the first lives have long names. That costs what is measured below, and nothing else.
