@@ -370,6 +370,7 @@ def test_growth_that_would_only_just_have_risen_in_time_rises_behind_a_late_logg
         200285,
         200287,
         200308,
+        48001583,
     ],
 )
 def test_damage_that_swings_between_two_values_rises_in_whatever_order_its_records_come(tmp_path, seed):

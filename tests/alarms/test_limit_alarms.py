@@ -202,6 +202,17 @@ def test_a_sensor_that_was_waiting_to_join_an_alarm_when_it_was_shelved_gets_a_n
     assert bridge.events[-1].rise.excursion.shown == 6
 
 
+def test_a_sensor_that_was_waiting_in_a_shelved_alarm_does_not_wait_again_in_another(bridge):
+    bridge.play({5: 9999})
+    bridge.panel.shelves["limit-0"] = Shelf(0, 1000, None)
+    assert bridge.play({5: 9999, 6: 9999}) == [("raised", "limit-1", [6])]
+    del bridge.panel.shelves["limit-0"]
+    assert bridge.play({5: 9999, 6: 9999, 7: 200}, 5) == []
+    assert bridge.play({5: 99_999, 6: 9999, 7: 200}, 4) == [("raised", "limit-0", [5])]
+    bridge.panel.shelves["limit-1"] = Shelf(1, 1000, None)
+    assert [sensors for _, _, sensors in bridge.play({5: 99_999, 6: 9999, 7: 200})] == [[7]]
+
+
 def test_an_alarm_whose_limits_are_taken_out_can_be_reset_at_once_and_says_why(bridge):
     bridge.play({5: 2000, 6: 2000})
     bridge.log.edit(toml={"high_high = 1000": "k = 3", "high = 100": "top = 1", "low = -100": ""})

@@ -168,9 +168,8 @@ class LimitAlarms(Struct, omit_defaults=True):
         readings = [*values.items(), *marks]
         for incident in [*self.incidents.values()]:
             if incident.alarm.tag in heed.shelved and incident.waiting:
-                self._admit(
-                    incident.give_up_waiting(), incident.alarm._replace(raised=round), site, heed, news
-                )
+                successor = self._open(incident.alarm._replace(raised=round), incident.channel, heed)
+                successor.join(incident.give_up_waiting(), site)
         for index, sensors in _by_channel(union(*due.values()), site):
             shown = by_gravity((each for each in readings if is_among(each[0], sensors)), site)
             own = _merged({limit: common(each, sensors) for limit, each in due.items()})
@@ -309,11 +308,14 @@ class LimitAlarms(Struct, omit_defaults=True):
                 incident.join(due._replace(sensors=again), site)
                 told += again.values()
         if left:
-            new = new.unused(lambda name: name in self.incidents or heed.is_taken(name))
-            incident = next(iter(unshelved), None) or Incident(new, due.channel)
-            self.incidents[str(incident.alarm)] = incident
+            incident = next(iter(unshelved), None) or self._open(new, due.channel, heed)
             incident.join(due._replace(sensors=left), site)
         return union(*told, *left.values())
+
+    def _open(self, alarm: AlarmId, channel: str, heed: OperatorState) -> Incident:
+        alarm = alarm.unused(lambda name: name in self.incidents or heed.is_taken(name))
+        incident = self.incidents[str(alarm)] = Incident(alarm, channel)
+        return incident
 
     def _follow(self, incident: Incident, values: dict[int, StoredSample], fresh: Ranges, site: Site) -> None:
         now = _renewed({}, _merged(self.now, self.second), incident.sensors)
