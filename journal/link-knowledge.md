@@ -68,6 +68,20 @@ Every measured schedule was drawn anew, and these tests changed their results.
 - A full bridge on a wrong survey loses a branch in its sixth round on one of 24 seeds, as before. The mark moved from seed 7 to 14.
 - On a wrong survey, one sensor of 1,200 got no order for a snapshot in 17 rounds, while new routes filled the downlink. That was one seed of eight, against none at 2c98d2ff, and the next change of schedules ended it. I did not find why its order was left out.
 
+## Even links
+Where all links lose 5%, the noise of a census made some look twelve times as risky as others, and that outweighed wear. The same lucky sensors got the trunk, and a new battery was passed over.
+The cap of 16 is there for the few poor links that a class may hide. So the rule is now a test. If the survey has one class, and a census of 100 links shows no more spread than chance,
+every link counts as the mean, unless it lost three standard deviations more. No generated bridge has one class: short runs of `rough` and `storms-2` gave the same figures as before.
+
+| the survey's weight | the new battery takes the first measured shift | and the second, after a later change |
+|---|---|---|
+| At most 16 | 15 of 30 seeds | 0 of 5 |
+| At most 200, but for links that stand out | 6 of 6 | 1 of 3 |
+| **All alike, but for those** | 4 of 4 | 4 of 4 |
+
+With 200, differences of 1% in the tries still outweighed the prices of unworn sensors. The same rule for each class of a survey with many was dropped: it changes every site whose survey is right, and there was no scored run for that.
+Even meshes drew new schedules. An aggregator that only one neighbour hears lost its readings in 6 of 16 scenes, against 9 of 16 before.
+
 ## What did not pay
 | tried | outcome |
 |---|---|

@@ -32,6 +32,8 @@ The last column is for 60 sensors, on the two seeds of four that differed.
 | only if its value is left over twice running | 41 and 18 in 150 rounds | 38 and 30 |
 | only if that happens twice in four rounds | 87 and 18 in 150 rounds | 8 and 19 |
 
-**Open again in part: a regression.** At 7c8d1214 the new schedule seats one to four of the deaf on the gateway on five seeds of six. At 2c98d2ff it did so on one.
+**A second fault.** At 7c8d1214 the new schedule seats one to four of the deaf on the gateway on five seeds of six. At 2c98d2ff it did so on one.
 Their links were not known to be dead when it was made, and no further schedule had started by round 160. No reading is lost on any of those seeds.
-The links' estimates are now about 1.2 tries where they were up to 1.9, but I did not trace which change matters. The test's last assertion is marked, and its check of the readings is not.
+The gateway watches only the links to its children. So the planner replaced the deaf children with neighbours that had not been tried, half of which were deaf too.
+The children are a sample of all its links. Once two or more, and a quarter of them, are dead, each unused link counts as dead with that same chance.
+No deaf sensor is then seated there on any of eight seeds. A census would tell more, but costs every sensor charge and the schedule 30 rounds. It was not tried.

@@ -92,13 +92,11 @@ def test_a_star_takes_little_more_than_the_one_frame_that_each_sensor_must_send(
     assert least < share_of_raw(played(random_site(tmp_path, "star", 200, rounds=8)).radio[4:]) < 1.4 * least
 
 
-@known_issue("a deputy sends the escorts of its graft their watches at once, in about 200 mends")
 def test_a_gateways_outage_keeps_its_neighbour_under_a_fifth_of_raw(tmp_path):
     site = random_site(tmp_path, "strip", 800, gateways=2, rounds=20, degree=14)
     radio = played(site, *power(site, [800], 5, 7, "off")).radio
     assert share_of_raw(radio[18:]) < 0.2
-    with symptom():
-        assert share_of_raw(radio[10:]) < 0.2
+    assert share_of_raw(radio[10:]) < 0.2
 
 
 LATE_CALL = known_issue("on a wrong survey, a late call has no time for the installed trunk's detours")

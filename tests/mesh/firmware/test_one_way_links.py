@@ -20,15 +20,13 @@ def grid(folder, columns, rows, gateway, rounds):
     return write_site(folder, readings, links, loss=0.05, positions=np.array(places, float)), links
 
 
-@known_issue("the next schedule seats on the gateway some that were not its children, and so not known deaf")
 @pytest.mark.parametrize("seed", [1, 2])
 def test_neighbours_that_no_longer_hear_their_gateway_stop_dropping_out(tmp_path, firmware, seed):
     site, links = grid(tmp_path, 20, 5, (45, 25), 160)
     deaf = random.Random(seed).sample([a for a, b in links if b == 100], 14)
     events = [event(site, 40, 3, "one_way_loss", 100, node, 1) for node in deaf]
     assert not any(map(unreached, played(site, *events, seed=seed).decisions[120:]))
-    with symptom():
-        assert all(firmware[node].held.route.parent != 100 for node in deaf)
+    assert all(firmware[node].held.route.parent != 100 for node in deaf)
 
 
 @pytest.mark.parametrize("action", ["one_way_loss", "link_loss"])
@@ -58,11 +56,11 @@ def test_sensors_that_only_one_neighbour_still_hears_are_back_within_an_hour(tmp
 MUTE = known_issue("it is an aggregator, and the gateway's mends try its dead links one by one")
 
 
-@pytest.mark.parametrize("kept", cases([21, 24, 31, 36, 38, 39], MUTE, 38, 39))
+@pytest.mark.parametrize("kept", cases([21, 24, 31, 36, 38, 39], MUTE, 39))
 def test_a_sensor_that_only_one_neighbour_still_hears_finds_it_within_ten_rounds(tmp_path, kept):
     site, links = grid(tmp_path, 20, 3, (-10, 10), 60)
     cut = [(30, a + b - 30) for a, b in links if 30 in (a, b) and kept not in (a, b)]
     decisions = played(site, *(event(site, 40, 0, "one_way_loss", *ends, 1) for ends in cut)).decisions
-    assert not all(30 in unreached(each) for each in decisions[40:50])
     with symptom():
+        assert not all(30 in unreached(each) for each in decisions[40:50])
         assert sum(30 in unreached(each) for each in decisions[50:]) <= 1

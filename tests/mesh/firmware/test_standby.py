@@ -169,9 +169,12 @@ def test_a_mesh_is_not_kept_from_its_gateway_by_a_standby_that_has_lost_the_stat
     assert not any(lacking[72:])
 
 
-def test_a_standby_takes_over_from_a_gateway_that_has_lost_the_stations(tmp_path):
-    with cut_off(0, range(8, 70)):
-        assert played(with_a_standby(tmp_path, 70)).decisions[-1].status == "complete"
+@pytest.mark.parametrize(("first", "seed"), [(8, 0), (8, 4), (9, 0)])
+def test_a_standby_takes_over_from_a_gateway_that_has_lost_the_stations(tmp_path, first, seed):
+    """It loses them as it sets the start of its first measured schedule."""
+    with cut_off(0, range(first, 70)):
+        decisions = played(with_a_standby(tmp_path, 70), seed=seed).decisions
+    assert {each.status for each in decisions[first + 10 :]} == {"complete"}
 
 
 def test_the_next_gateway_along_the_deck_takes_over_from_a_dead_one(tmp_path):
@@ -290,3 +293,10 @@ def test_a_deputy_serves_within_20_rounds_though_all_stations_have_lost_the_depo
 
 def test_an_adopted_mesh_that_has_left_no_deposit_is_served_within_50_rounds(tmp_path):
     assert without_a_deposit(tmp_path, 50, seed=2) <= 400 // 100
+
+
+def test_a_graft_that_lasts_gets_detours_though_nothing_breaks(tmp_path, firmware):
+    site = random_site(tmp_path, "strip", 300, gateways=2, rounds=36, degree=14, loss=0)
+    played(site, *away(site, 300, 5))
+    trunk = [route for node in range(300) if (route := firmware[node].held.route).role]
+    assert all(any(way.neighbour == route.role.parent for way in route.detours) for route in trunk)

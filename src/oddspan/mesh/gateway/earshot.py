@@ -17,6 +17,8 @@ _DEAF_ROUNDS: Final = 6
 """So many lie between the first two complaints of a child that hears nothing."""
 _CURED_ROUNDS: Final = 24
 """A child is no longer deaf once it has been heard in so many without such a complaint."""
+_COMMON_PART: Final = 4
+"""If several links die, and one in so many of those in use, the same cause has likely cut unused ones."""
 
 
 class Earshot:
@@ -64,6 +66,15 @@ class Earshot:
         dead = sorted({*dead, *self._deaf})
         for edge in self._deaf:  # Its own complaints are of the whole shift, and fade whenever it is heard.
             shifts.estimates.note_trouble(int(graph.heads[edge]), graph.root, 1)
-        if dead != shifts.estimates.dead:
-            shifts.estimates.dead = dead
+        suspect = self._suspects(len(dead))
+        if (dead, suspect) != (shifts.estimates.dead, shifts.estimates.suspect):
+            shifts.estimates.dead, shifts.estimates.suspect = dead, suspect
             shifts.tries = shifts.estimates.tries()
+
+    def _suspects(self, dead: int) -> dict[int, float]:
+        """The links to its children are a sample of all its links. Nothing else shows how the others are."""
+        if dead < 2 or dead * _COMMON_PART < len(self._runs):
+            return {}
+        own = self._shifts.graph.edges(self._shifts.graph.root)
+        unused = (edge for edge in range(own.start, own.stop) if edge not in self._runs)
+        return dict.fromkeys(unused, dead / len(self._runs))

@@ -496,7 +496,8 @@ class Gateway:
         self.absences.close_round(link.round, heard, unreached := finish.unreached if finish else None)
         self._charge.borders.close_round(link.round, heard, unreached)
         collector.aggregators.dormant = shifts.dormant(self.absences.since)
-        shifts.undeposited, current = False, shifts.ledger.current
+        shifts.review_start(link.round, finish is not None or self._post.config.layout.site.gateways == 1)
+        current = shifts.ledger.current
         self._logkeeper.close_round(link.round, heard, current.name, current.routes)
         reported = max(0, link.round - CENSUS_ROUNDS - shifts.graph.report_rounds)
         self._logkeeper.note_census(last_census(reported, shifts.ledger.census))

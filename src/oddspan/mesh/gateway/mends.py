@@ -12,6 +12,7 @@ meanwhile.
 
 from collections import Counter, defaultdict
 from collections.abc import Mapping, Set
+from math import inf
 from typing import Final
 
 import numpy as np
@@ -41,6 +42,9 @@ _PATIENT_ROUNDS: Final = 11
 """Unless one sensor in so many has gone within so many rounds, it waits this long. Most only reboot."""
 _WITNESS_PART: Final = 2
 """One member in so many must have. With fewer, the aggregator may hold their values and only be cut off."""
+_GRAFT_ROUNDS: Final = 20
+"""A calm graft gets its detours once it has served so long. They cost as much as the graft, and as much again
+to undo, and a gateway that only restarts is back sooner."""
 
 
 class Mends:
@@ -61,9 +65,11 @@ class Mends:
         self._superseded = False
         """The mesh runs on a later schedule, which the gateway has lost. Nobody would take a mend."""
         as_planned = not any(route.mended for route in self._routes.values() if route.watches)
-        self._guarded: object = (self._roles(), set(), False, False, True) if as_planned else None
-        """All that the detours depend on, as it was when they were last chosen. Watches that were added
-        before the start may be for fades that have ended."""
+        self._guarded: object = self._roles(), set(), False, False, True
+        """All that the detours depend on, as it was when they were last chosen."""
+        settled = shifts.ledger.since + _GRAFT_ROUNDS if shifts.ledger.adopted_meshes else 0
+        self._outdated = inf if as_planned else settled
+        """From this round they are chosen anew anyway. They may be for another trunk, or for past fades."""
 
     def review(
         self,
@@ -238,13 +244,13 @@ class Mends:
         lost = {node for node in gone & routes.keys() if routes[node].watches}
         lost |= {node for node in gone & routes.keys() if routes[node].role and not routes[node].detours}
         state = self._roles(), lost, traffic.calling, traffic.fading, traffic.calm
-        if state != self._guarded and 4 * len(absent) < len(routes):
+        if (state != self._guarded or self._round >= self._outdated) and 4 * len(absent) < len(routes):
             guarding = escorts.guard(shifts.graph, shifts.tries, shifts.wear.outlook(), routes, gone, traffic)
             for node, route in finish(guarding).items():
                 self._issue(node, route)
             if coming := shifts.ledger.coming:
                 self._guard_coming(coming.routes, gone, traffic.afresh())
-            self._guarded = state
+            self._guarded, self._outdated = state, inf
 
     def _guard_coming(self, routes: dict[int, Route], gone: Set[int], traffic: Traffic) -> None:
         """A schedule may have been made before links were known to fade. Its changes are sent again."""

@@ -52,6 +52,8 @@ _TAIL_ROUNDS: Final = 8
 """More for the last few, which are sent twice."""
 _NOTICE_ROUNDS: Final = 12
 """From the decision to the start. The notice goes down a cluster by one level in each."""
+_DEPOSIT_ROUNDS: Final = 2
+"""Of those, so many may pass without a word from the stations."""
 LEAD_ROUNDS: Final = 4
 """The graft of an announced schedule is made so far ahead of its start."""
 _COUNTED_PART: Final = 4
@@ -233,7 +235,7 @@ class Shifts:
         self.tries = self.estimates.tries()
         self._planning: Generator[None, None, ScheduleDraft] | None = None
         self.undeposited = False
-        """A start is announced a round after it is set. By then a deputy could learn it from the stations."""
+        """A start is announced once the stations have finished a round more, and so can tell a deputy."""
         self._unseen: GatewayFlash | None = None
         """As it was before a start for which the gateway was off, until reports show what the mesh did."""
         self.not_before = 0
@@ -319,6 +321,14 @@ class Shifts:
         self._dropouts.forget()
         self._load_uc, self._rested_uc = self._current_load(), self.wear.mean_uc.copy()
         return True
+
+    def review_start(self, number: int, may_announce: bool) -> None:
+        """A start that the stations may not have heard of is given up. A deputy would lose the mesh to it."""
+        coming = self.ledger.coming
+        if may_announce or not coming:
+            self.undeposited = False
+        elif self.undeposited and number >= coming.start - _NOTICE_ROUNDS + _DEPOSIT_ROUNDS:
+            coming.start, self.undeposited, self.ledger.unplanned = UNDECIDED, False, set()
 
     def turn_back(self, counted: Mapping[ScheduleId, int]) -> bool:
         """`counted` are the sensors in this round's reports. Returns whether the last schedule is back.

@@ -17,7 +17,14 @@ COUNTS: Final = 5
 """For each edge. The last is for engineers alone: its grade in the latest report, counted from 1."""
 _SURVEY_PROBES: Final = 2, 6, 16
 """The survey counts as so many probes: at least, until a census shows more, and at most. With more, the few
-poor links among even ones would hide."""
+poor links among good ones would hide."""
+_EVEN_EDGES: Final = 200
+"""A census of so many can bear out a survey which found all links alike."""
+_ALIKE_PROBES: Final = 1e6
+"""That survey then counts as so many, but for a link that stands out. A planner that followed the noise of
+the probes would give the same lucky sensors shift after shift."""
+_CHANCE: Final = 3
+"""So many standard deviations may be chance."""
 _CLASS_LOSSES: Final = np.geomspace(0.012, 0.7, 12)
 _FEW_LINKS: Final = 40
 """What so many edges show of their class counts as much as the survey's word."""
@@ -46,6 +53,8 @@ class Estimates:
         """By edge: probes and those lost, then the same for the tries of a seat."""
         self.dead: list[int] = []
         """The edges that are so just now."""
+        self.suspect: dict[int, float] = {}
+        """For edges that are not in use: how likely each is to be dead too."""
 
     def note_census(self, listener: int, probes: int, grades: list[int]) -> None:
         edges = self._graph.reverse[self._graph.edges(listener)]
@@ -115,14 +124,25 @@ class Estimates:
 
         mean = ratio(lost, probes)
         surplus = lost - mean * probes
-        spread = ratio(surplus * surplus[graph.reverse], probes * probes[graph.reverse]).clip(1e-9)
-        weight = (ratio(surplus**2 - spread * probes**2, probes) / spread).clip(least, most)
+        common = surplus * surplus[graph.reverse]
+        spread = ratio(common, probes * probes[graph.reverse]).clip(1e-9)
+        noise = ratio(surplus**2 - spread * probes**2, probes)
+        weight = (noise / spread).clip(least, most)
+        is_even = (
+            np.count_nonzero(probes) >= _EVEN_EDGES
+            and not np.ptp(classes)
+            and common.sum() < _CHANCE * np.sqrt(2 * np.sum(common**2))  # Each link is in the sum twice.
+            and np.sum(surplus**2) < 2 * lost.sum()  # Links that work one way show only here.
+        )
+        usual_surplus = _CHANCE * np.sqrt(noise.clip(0) * (probes + probes[graph.reverse]))
+        alike = is_even & (surplus + surplus[graph.reverse] <= usual_surplus)
         doubt = _FEW_LINKS / (_FEW_LINKS + np.bincount(classes, probes > 0)[classes])
-        return mean + doubt * (graph.surveyed - mean), weight + doubt * (usual - weight)
+        weight += doubt * (usual - weight)
+        return mean + doubt * (graph.surveyed - mean), np.where(alike, _ALIKE_PROBES, weight)
 
     def loss(self) -> Floats:
         graph, (probes, lost, tries, failures, _) = self._graph, self.counts
-        expected, weight = self._priors()
+        (expected, weight), suspect = self._priors(), list(self.suspect)
         probed, lost = (each + _REVERSE_WEIGHT * each[graph.reverse] for each in (probes, lost))
         measured = (weight * expected + lost) / (weight + probed)
         # A trouble tells of a change, of which the survey knows nothing however good it was.
@@ -130,6 +150,7 @@ class Estimates:
         loss = (before * measured + failures) / (before + tries)
         # Probes that nearly all failed overrule the survey and the other direction.
         loss = np.maximum(loss, self.counts[1] / probes.clip(1) - 0.2)
+        loss[suspect] += (1 - loss[suspect]) * np.array([*self.suspect.values()])
         clipped: Floats = (loss + _UNMEASURED_LOSS * (probes == 0) * probes.any()).clip(0, 0.98)
         clipped[self.dead] = 0.98
         return clipped
