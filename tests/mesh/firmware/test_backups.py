@@ -9,8 +9,11 @@ import pytest
 from harness.mesh.trunks import SENSORS, cut, installed, long_strip, named, no_new_schedule
 from harness.scenes import event, played, power
 from harness.sites import random_site
+from oddspan.mesh.collect import cargo as cargoes
+from oddspan.mesh.collect import cell_frames
 from oddspan.mesh.collect.backups import THRIFTY_SWEEPS, Backups
 from oddspan.mesh.collect.cargo import Cargo, encode
+from oddspan.mesh.collect.cell_frames import fit
 from oddspan.mesh.collect.child import Child
 from oddspan.mesh.collect.fallback import Sweeper
 from oddspan.mesh.collect.parent import Parent
@@ -52,12 +55,13 @@ def test_a_parent_drops_the_copy_of_a_child_that_only_missed_its_confirmation(tm
     assert [sender for number, sender, sensors in hops if number == 5 and child in sensors] == [child]
 
 
-def unpacked(link, cargo, sender, values):
+def unpacked(link, cargo, sender, values, trail=frozenset()):
     """By sensor 1, which has passed on its own value with that of its child 2."""
     parent, child = Parent(link, 1), Child(link, 1)
     parent._round = child._round = link.round
     parent._received, child._first = {2: {2: 20}}, {1: 10, 2: 20}
-    message = Message(sender, frames.CARGO, encode(Cargo(values, {}, []), sender, 1, link.round))
+    (load := Cargo(values, {}, [])).trail = trail
+    message = Message(sender, frames.CARGO, encode(load, sender, 1, link.round))
     Backups(link, 1, parent, lambda: None)._unpack([message], cargo, child)
     return cargo.values
 
@@ -70,6 +74,28 @@ def link():
 def test_a_value_that_comes_back_from_aside_is_not_dropped_as_a_copy(link):
     assert unpacked(link, Cargo({}, {}, []), 2, {2: 20}) == {}
     assert unpacked(link, Cargo({}, {}, []), 4, {2: 20}) == {2: 20}
+
+
+def test_a_value_for_which_a_seat_had_no_room_is_not_dropped_where_it_has_been_before(tmp_path, link):
+    """An orphan's values can overfill its foster parent's seat, and go aside into the orphan's own branch."""
+    site, trails = long_strip(tmp_path, 3, loss=0), []
+    routes = installed(site)
+    parent = routes[child := leaves(routes)[0]].seat.parent
+
+    def overfull(load, known, cells, sender, kinds):
+        if sender == parent:
+            load.values.pop(child * kinds, None)
+        return fit(load, known, cells, sender, kinds)
+
+    def noted(cargo, sender, kinds, number):
+        if child * kinds in cargo.values:
+            trails.append(cargo.trail)
+        return encode(cargo, sender, kinds, number)
+
+    with patch.object(cell_frames, "fit", overfull), patch.object(cargoes, "encode", noted):
+        assert {each.status for each in played(site).decisions} == {"complete"}
+    assert len(trails) >= site.rounds
+    assert all(unpacked(link, Cargo({}, {}, []), 2, {2: 20}, trail) == {2: 20} for trail in trails)
 
 
 def test_a_load_that_has_come_round_is_not_sent_as_a_repeat(link):

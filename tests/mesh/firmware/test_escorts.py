@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from harness.sites import random_site
 from oddspan.mesh.mac import detours, frames
-from oddspan.mesh.mac.hopping import beats_of
+from oddspan.mesh.mac.hopping import SLOW_BEAT, beats_of
 from oddspan.mesh.mac.link import Link, Message
 from oddspan.mesh.planner import escorts, schedule
 from oddspan.mesh.planner.clusters import Forest
@@ -119,6 +119,22 @@ def test_a_hop_that_was_silent_through_one_message_gets_few_tries_at_the_next(gr
     assert frames_sent(True) == 1
     first, second = frames_sent(False), frames_sent(False)
     assert second < first / 2
+
+
+def test_a_caller_leaves_the_slow_beats_to_an_escort_that_has_its_copy(graph):
+    """The hop to 6 is dead, and its report has come by 7. It awaits a late call on its slow beats alone."""
+    timetable, way, sent = graph.timetable, Detour(6, (7, 6), (0,)), []
+    link = Link(5, timetable)
+    link.detours, link.reached = (way,), {way: timetable.last_call}
+    beats = beats_of(6, SLOW_BEAT * timetable.beat, 0, 3 * detours.period(timetable))
+    sending = link.send(detours.Guarded(link, 6, frames.CALL, b"call", beats))
+    with suppress(StopIteration):
+        while True:
+            _, slot, _, to, *_ = sending.send(sent[-1][1] == 7 if sent else None)
+            sent.append((slot, to))
+    copied = min(slot for slot, to in sent if to == 7)
+    resumed = min(slot for slot, to in sent if to == 6 and slot > copied and slot in beats)
+    assert 4 <= len([each for each in beats if copied < each < resumed]) <= 8
 
 
 def test_a_copy_meets_a_receiver_that_awaits_nothing_more_and_has_only_been_woken(graph):

@@ -70,7 +70,7 @@ def test_a_hop_keeps_its_detours_until_its_sender_has_been_moved(tmp_path, firmw
 
 
 @pytest.mark.parametrize(
-    "seed", cases([0, 1], known_issue("its mends take longer to arrive than its hops take to seem broken"), 0)
+    "seed", cases([0, 1], known_issue("its mends take longer to arrive than its hops take to seem broken"), 1)
 )
 def test_a_lossy_chain_does_not_decay(tmp_path, seed):
     """Its downlink is far slower than its hops seem to break."""

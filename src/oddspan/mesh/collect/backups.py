@@ -5,7 +5,9 @@ way. Senders that seldom need a cell share it. Most sensors can afford all sweep
 *thrifty*: they listen in all only while they lack values that they have just had, or in a cell that has
 lately brought cargo.
 
-A copy ends where it comes up from a child into the way that its values took.
+A copy ends where it comes up from a child into the way that its values took. Values that were stranded
+further up can come the same way, as the helpers of a foster parent may be its orphan's children. Those bear
+a trail, and go on.
 """
 
 from collections.abc import Callable, Container, Sequence
@@ -75,6 +77,7 @@ class Backups:
                     senders = {each.sender for each in messages}
                     failures = {way: count for way, count in failures.items() if way.node not in senders}
             elif not chance:
+                cargo.trail = cargoes.NO_TRAIL  # The fallback would take those for dead ends.
                 return taken
             else:
                 (slot, way), key = chance, next(iter(cargo.values), -1)
@@ -134,7 +137,7 @@ class Backups:
                 if is_child and sender in sensors:
                     self._parent.note_copy()
                 # What it has passed on can come back from aside, and a full cell may have split that.
-                if is_child and self._link.node not in sensors:
+                if is_child and self._link.node not in sensors and not load.trail:
                     had = child.sent_first
                     load.values = {key: each for key, each in load.values.items() if key not in had}
                 if not cargo.values.keys().isdisjoint(load.values):  # An unacknowledged try has come round.

@@ -82,7 +82,7 @@ class Cargo:
         self.complainers = NO_TRAIL
         """The sensors whose notes of trouble have come in this round, though they may have gone on."""
         self.trail = NO_TRAIL
-        """In the fallback: the sensors at which it was stranded."""
+        """The sensors at which it was stranded, in the cells or the fallback."""
 
     def __bool__(self) -> bool:
         return bool(self.values or self.notes or self.reports)

@@ -120,9 +120,14 @@ class Child:
         return self._first if self._round == self._link.round else {}
 
     @property
+    def is_in_doubt(self) -> bool:
+        """Whether its parent has yet to confirm its last load."""
+        return self._load is not None
+
+    @property
     def is_due(self) -> bool:
         """Whether it has a part in the next sweep."""
-        return self._load is not None or bool(self._flags & MORE)
+        return self.is_in_doubt or bool(self._flags & MORE)
 
     @property
     def is_stormy(self) -> bool:

@@ -131,6 +131,8 @@ class Seats:
         if seat and child.is_due and not timetable.is_last_sweep(seat.family.start):
             late = yield from child.report(seat, timetable.late_sweep, cargo, 0, for_time, quiet)
             receipt = receipt if late is CellReceipt.UNCONFIRMED else late
+        if receipt is CellReceipt.CONFIRMED and cargo.values and not child.is_in_doubt:
+            cargo.trail |= {self._link.node}  # Its seat had no room or time for these, so they are no copies.
         self._review(planned, cargo, receipt is CellReceipt.CONFIRMED, state)
         return receipt
 

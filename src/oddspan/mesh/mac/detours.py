@@ -181,8 +181,20 @@ class Guarded(Outgoing):
             if chance[0] <= self.slots[-1]
         ]
         own = self._own_chances(resumed if self._is_fading and self.silent else now)
+        while own and self._is_left_to_an_escort(own[0][0]):
+            own = self._own_chances(own[0][0] + 1)
         # Its own tries must not run into the rare slot of an escort.
         return others + [each for each in own if not any(0 <= at - each[0] < self.burst for at, _ in others)]
+
+    def _is_left_to_an_escort(self, slot: int) -> bool:
+        """One that has a copy tries the receiver's slow beats, and a call may be awaited on no others."""
+        timetable = self._link.timetable
+        copies = (each for way, each in self._copies.items() if each.is_taken and way.nodes[-1] == self.to)
+        return (
+            self._kind == frames.CALL
+            and slot in beats_of(self.to, SLOW_BEAT * timetable.beat, slot, slot + 1)
+            and any(slot < each.heard + period(timetable) for each in copies)
+        )
 
     def _side_messages(self, start: int) -> Iterable[Outgoing]:
         """For each detour its wake, and then its copy."""
