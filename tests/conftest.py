@@ -1,4 +1,5 @@
 import gc
+import logging
 import os
 
 import pytest
@@ -47,6 +48,13 @@ def pytest_runtest_makereport():
     finally:
         if was_enabled:
             gc.enable()
+
+
+@pytest.fixture(autouse=True)
+def _log_level():
+    """A test that runs a command lowers it, and a later one that expects no message would then get some."""
+    yield
+    logging.getLogger("oddspan").setLevel(logging.NOTSET)
 
 
 @pytest.fixture

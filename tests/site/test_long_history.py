@@ -30,8 +30,8 @@ def history(tmp_path_factory):
     """S0 is replaced in revision 1, and S3 in every tenth. The others change a threshold."""
     links, channels = [(4, 0), (0, 1), (5, 2), (2, 3)], {"strain": {"k": 1, "threshold": 1}}
     site = write_site(tmp_path_factory.mktemp("site"), [[1, 2, 3, 4]], links, gateways=2, channels=channels)
-    history = History.begin(site)
-    history = history.then(SiteRevision(1, first := edited(site.files, b"S0", b"N")))
+    history, first = History.begin(site), edited(site.files, b"Test site", b"Long history")
+    history = history.then(SiteRevision(1, first := edited(first, b"S0", b"N")))
     for number in range(2, 1100):
         files = edited(edited(first, b"S3", b"R%d" % (number // 10)), b"old = 1", b"old = %d" % number)
         history = history.then(SiteRevision(number, files))
@@ -43,12 +43,13 @@ def test_only_a_few_revisions_hold_their_tables(history):
         return [each for each in gc.get_objects() if type(each) is kind]
 
     gc.collect()
-    tables = len(alive(Table))
+    tables = alive(Table)
     with rare_collections(6000):
         for site in history.sites[::20]:
             assert len(site.links([1]).a) == 1
-        assert len(alive(Table)) == tables
-        assert sum("N" in site.names for site in alive(TableSite)) <= revised.OPEN_REVISIONS + 2
+        assert len(alive(Table)) == len(tables)
+        own = [site for site in alive(TableSite) if site.name == "Long history"]  # Caches hold other tests'.
+        assert 0 < sum("N" in site.names for site in own) <= revised.OPEN_REVISIONS + 2
 
 
 def labels(site):
