@@ -50,6 +50,7 @@ def test_an_alarms_past_and_an_operators_snapshot_outlast_the_leader_and_a_resto
     other = next(name for name in "abc" if name != leader)
     url, options = cluster.url(other), ("--round", 6, "--out", out, "--operator", "night shift")
     command = processes.start("snapshot", "--from", cluster.url(leader), *options)
+    until(lambda: "Fetching round 6" in processes.log.read_text() or command.poll() is not None)
     served(lambda: Remote(url).snapshot(6).asked_round < cluster.status(other)["last_saved"])
     cluster.running[leader].kill()
     assert command.wait(120) == 0, processes.log.read_text()
