@@ -1,5 +1,7 @@
 """The alarms of a site with fed channels beside its mesh."""
 
+from contextlib import closing
+
 import numpy as np
 import pytest
 from msgspec import msgpack
@@ -10,6 +12,8 @@ from harness.web.helpers import eventually
 from harness.web.receiver import hook  # noqa: F401
 from oddspan.alarms.drifts import DriftCheck, StoredDrift
 from oddspan.alarms.notes import ActionStamp, PlanWorks
+from oddspan.alarms.panel import Panel
+from oddspan.history import index
 from oddspan.paging import indexer
 
 SOUND = np.full(9, 600.0)
@@ -143,3 +147,32 @@ def test_each_side_pages_its_own_standstill_and_its_end(tmp_path, hook, monkeypa
         cluster.save(verdict(cluster.site, False, 0, SOUND))
         expect("saving_again", "saving-a-0")
     assert len(notices()) == 4
+
+
+def test_a_start_without_a_snapshot_judges_few_fed_rounds_though_the_mesh_has_made_none(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setattr(index, "CHECKPOINT_ROUNDS", 20)
+    log = Log(two_sided(tmp_path))
+    for tick in range(50):
+        log.save_late(verdict(log.site, True, tick, with_damage(at0=-200)))
+        if tick % 10 == 9:
+            save_findings(log).close()
+    judged, take = [], Panel.take_late
+    monkeypatch.setattr(Panel, "take_late", lambda *all: judged.append(all[1].tick) or take(*all))
+    assert (events(log), judged) == ([("raised", "outlier-1-0")], [*range(40, 50)])
+
+
+def test_a_slow_loggers_long_history_leaves_the_other_sensors_short_tracks(tmp_path):
+    """Each of its late verdicts lacks them, and each verdict takes as long as their tracks are."""
+    log = Log(two_sided(tmp_path))
+    for tick in range(100_000, 100_030):
+        log.save_late(verdict(log.site, True, tick, SOUND))
+    for tick in range(0, 60_000, 100):
+        log.save_late(verdict(log.site, True, tick, SOUND, unreached=range(4, 9), in_turn=False))
+    for tick in range(100_030, 100_040):
+        log.save_late(verdict(log.site, True, tick, SOUND))
+    with closing(indexed(log)) as found:
+        assert [each.event.change for each in found.events(0, 9)] == ["raised", "cleared"]
+        tracks = found.memory.panel.fed.tracks["unreached"]
+    assert max(len(track.runs) for _, _, track in tracks.awake + tracks.resting) < 300

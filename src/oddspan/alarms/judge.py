@@ -143,14 +143,14 @@ class AlarmJudge:
             memory.charges[sensor] = last.then(*report) if last else ChargeReport(sensor, *report)
         self._go_past(Finding(events), rounds=1)
 
-    def take_note(self, note: Note, log: ReadableLog) -> None:
+    def take_note(self, note: Note, log: ReadableLog) -> Decision | None:
+        """Returns its late verdict or fed round, if it is one."""
         if note.id == revision_id(self._memory.saved_revision + 1):
             self._memory.saved_revision += 1
         if is_placeholder(note) and (body := self._facts.act_in(note.number)):
             note = replace(note, body=body)
         content = decoded(_NOTE, note.body)
-        if is_verdict(note):
-            verdict = verdict_of(note)
+        if verdict := verdict_of(note) if is_verdict(note) else None:
             site = self._history.sites[verdict.revision]
             self._recall_round(verdict, site, log)
             finding = Finding(self._panel.take_late(verdict, site, self._finder(), note.number, self._site))
@@ -166,6 +166,7 @@ class AlarmJudge:
         else:
             finding = self._take_act(note, content) if content else Finding()
         self._go_past(finding, notes=1)
+        return verdict
 
     def _recall_round(self, late: Decision, site: Site, log: ReadableLog) -> None:
         """What its round has read counts once, also if that came before an earlier release's checkpoint."""

@@ -18,6 +18,7 @@ more is dropped, but for the instants of its spells. Any other rests until one d
 from bisect import bisect, bisect_left
 from collections.abc import Iterator
 from functools import lru_cache
+from itertools import pairwise
 from typing import Final, NamedTuple
 
 from msgspec import Struct, field
@@ -250,20 +251,17 @@ class Tracks(Struct, omit_defaults=True):
             put_in(self.awake, marked(sensors, SensorTrack(runs)))
 
     def rest(self, at: Placement, rule: Delays) -> None:
-        awake, resting = [], list[tuple[int, int, SensorTrack]]()
+        awake, resting = list[tuple[int, int, SensorTrack]](), list[tuple[int, int, SensorTrack]]()
         for start, stop, track in self.awake:
             tally, runs = _tally(track, *rule[:2]), track.runs
-            if (
-                tally.score
-                or tally.lasts
-                or runs[-1][2] != ABSENT
-                or not all(spell.told for spell in tally.spells)
-            ):
-                awake.append((start, stop, shorter := _shortened(track, (start, stop), at, rule)))
+            is_told = all(spell.told for spell in tally.spells)
+            is_open = tally.score or tally.lasts or runs[-1][2] != ABSENT or not is_told
+            last = 0 if is_open else _last_part(runs, rule.reach)
+            if is_open or _may_change(runs[last:], (start, stop), at, rule):
+                shorter = _shortened(track, (start, stop), at, rule)
+                (awake if is_open or tally.quiet < rule.reach else resting).append((start, stop, shorter))
                 if shorter is not track:
                     self._spend(start, stop, track)
-            elif _may_change(runs[(last := _last_part(runs, rule.reach)) :], (start, stop), at, rule):
-                (awake if tally.quiet < rule.reach else resting).append((start, stop, track))
             else:
                 self._spend(start, stop, track)
                 resting += [(start, stop, SensorTrack(runs[:last], track.pace))] * bool(last)
@@ -336,7 +334,7 @@ def _may_change(runs: tuple[_Run, ...], sensors: tuple[int, int], at: Placement,
         first -= rule.reach + rule.on
         gaps = at.chronology.gaps(sensors, first, stop, rule.awaited)
     else:
-        gaps = without([(first, stop)], sensors_of(runs))
+        gaps = [(one[1], other[0]) for one, other in pairwise(runs) if one[1] < other[0]]
     if is_told or not gaps:
         return bool(gaps)
     # At worst, the condition was present wherever it is unknown.

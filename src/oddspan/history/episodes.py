@@ -92,6 +92,8 @@ class IndexProgress(Struct):
     """The saved alarms have overruled its own since the last checkpoint."""
     listings: int = 0
     """Of outliers, since then."""
+    beside: int = 0
+    """Late verdicts and fed rounds, since then."""
     runs: Runs = field(default_factory=Runs)
     """Of the histories."""
     last_read: tuple[int, bytes] = 0, b""

@@ -31,7 +31,7 @@ from oddspan.site.history import History
 from oddspan.site.model import Site
 
 CHECKPOINT_ROUNDS: Final = 2880
-"""A start without a snapshot judges up to so many rounds. Fewer make the log grow faster."""
+"""A start without a snapshot judges up to so many verdicts. Fewer make the log grow faster."""
 CHECKPOINT_LISTINGS: Final = 100_000
 """Or so many listings of outliers, which take a few seconds.
 
@@ -166,7 +166,8 @@ class AlarmIndex(Episodes):
         filed, mark = self.progress.filed, self.memory.mark
         last, state = filed.checkpoint or (LogPosition(), b"")
         is_flood = self.progress.listings >= max(CHECKPOINT_LISTINGS, len(state) // 2)
-        is_due = self.progress.overruled or is_flood or mark.rounds - last.rounds >= CHECKPOINT_ROUNDS
+        verdicts = mark.rounds - last.rounds + self.progress.beside
+        is_due = self.progress.overruled or is_flood or verdicts >= CHECKPOINT_ROUNDS
         return is_due and mark.records > filed.mark.records
 
     def _findings(self, checkpoint: bool) -> Findings:
@@ -190,7 +191,7 @@ class AlarmIndex(Episodes):
             if filed.blocked:
                 break
             if findings and filed.checkpoint == (findings.end, findings.state):
-                self.progress.overruled, self.progress.listings = False, 0
+                self.progress.overruled, self.progress.listings, self.progress.beside = False, 0, 0
             if findings and self.converted:
                 if findings.end != self.converted.end:
                     raise Untrusted("another station has converted the log first")
@@ -235,7 +236,7 @@ class AlarmIndex(Episodes):
         progress.memory = (
             JudgeState.at(progress.filed.checkpoint[1]) if progress.filed.checkpoint else JudgeState()
         )
-        progress.unsaved, progress.began, progress.listings = [], progress.memory.mark, 0
+        progress.unsaved, progress.began, progress.listings, progress.beside = [], progress.memory.mark, 0, 0
         self._recall_shelves()
         if not progress.filed.has_marks:
             last = range(self.taken[0])[
@@ -254,7 +255,9 @@ class AlarmIndex(Episodes):
         judge = AlarmJudge(self.memory, self.progress.unsaved, self, self._history)
         for record in first_records(log, range(mark.rounds, rounds), range(mark.notes, notes)):
             if isinstance(record, Note):
-                judge.take_note(record, log)
+                if verdict := judge.take_note(record, log):
+                    self.progress.beside += 1
+                    self.progress.listings += sum(len(channel.threshold) for channel in verdict.channels)
                 continue
             decision = Decision.decode(record.body, explained=False)
             judge.take_round(decision)
