@@ -134,7 +134,7 @@ def a_shelf_or_an_acknowledgement_lasts_as_long_as_it_should(era):
                 x["change"] == "reset" for x in events[event["number"] - 3 :][:5] if x["alarm"] == alarm
             )
             yield is_reset or seconds(event["time"]) >= shelves[alarm], f"event {event['number']} comes early"
-        if change in ("unshelved", "cleared", "merged"):
+        if change in ("unshelved", "merged"):
             shelves.pop(alarm, None)
         if change == "acknowledged":
             acknowledged.add(alarm)
@@ -181,22 +181,28 @@ def a_limit_raises_its_alarm_and_is_kept_as_an_exceedance(era):
     yield len(pages) <= len(passed) or bool(era.earlier), f"{len(passed)} passings made {len(pages)} pages"
 
 
+def absences(verdicts, name):
+    """How many spells the sensor was away for. They count as news does."""
+    spells = count = heard = 0
+    is_away = False
+    for each in verdicts:
+        count, heard = (count + 1, 0) if name in each["unreached"] else (max(0, count - 0.5), heard + 1)
+        if count >= UNREACHED_ROUNDS and not is_away:
+            spells, is_away = spells + 1, True
+        elif is_away and heard >= OFF_ROUNDS:
+            count, is_away = 0, False
+    return spells
+
+
 def an_absence_raises_an_alarm_and_nothing_else_does(era):
+    """Late records end no alarm that their lack has raised, so the rounds alone give the most."""
     raised, under_works = rises(era, "unreached"), list(era.structure.channel)[99]
-    in_turn = {
-        fed: [x for x in era.final["rounds"] + era.final["fed"] if bool(era.is_fed(x)) == fed]
-        for fed in (True, False)
-    }
     for name in era.structure.channel.keys() - {under_works}:
         is_fed = name in era.structure.fed
-        away = groupby(name in each["unreached"] for each in era.fullest[is_fed].values())
-        longest = max((len(list(run)) for is_away, run in away if is_away), default=0)
-        count = most = 0
-        for each in in_turn[is_fed]:
-            count = count + 1 if name in each["unreached"] else max(0, count - 0.5)
-            most = max(most, count)
-        fits = most >= UNREACHED_ROUNDS if raised[name] else longest < UNREACHED_ROUNDS
-        yield fits, f"{name} was away for {longest} to {most} rounds, and paged {len(raised[name])} times"
+        in_turn = [x for x in era.final["rounds"] + era.final["fed"] if bool(era.is_fed(x)) == is_fed]
+        least, most = sorted(absences(each, name) for each in (era.fullest[is_fed].values(), in_turn))
+        fits = least <= len(raised[name]) <= most + bool(era.earlier and most)
+        yield fits, f"{name} was away {least} to {most} times, and paged {len(raised[name])} times"
 
 
 def drift_day(days, weekday):

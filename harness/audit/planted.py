@@ -17,6 +17,11 @@ def event(era, **wanted):
     return first(era.final["events"][::-1], **wanted)
 
 
+def named(era, item):
+    era.items[name := f"planted {len(era.items)}"] = item
+    return name
+
+
 def listing(era):
     listed = (own for each in era.verdicts for x in each["channels"].values() for own in x["threshold"])
     return first(listed, certain=True)
@@ -75,6 +80,11 @@ def an_unseen_rise(era):
     return first(era.of("action"), key=key)["saw"], "escalated", {"round": -1}
 
 
+def an_unfounded_absence(era):
+    gone = event(era, change="raised", kind="unreached")
+    return served(era)["events"], slice(0, 0), [named(era, gone | {"number": -n}) for n in range(1, 5)]
+
+
 def a_late_page(era):
     middle = era.lines[len(era.lines) // 2]["at"]
     return era.lines, slice(None), [x for x in era.lines if x["what"] != "delivery" or x["at"] > middle]
@@ -99,7 +109,7 @@ PLANTS = {
     log.what_was_served_never_changes: lambda era: (
         first(era.of("streamed")),
         "item",
-        era.items.setdefault("planted", era.final["rounds"][0] | {"covered": 1}) and "planted",
+        named(era, era.final["rounds"][0] | {"covered": 1}),
     ),
     log.lists_and_streams_are_in_order_without_gaps: lambda era: (era.of("streamed")[9], "what", "lost"),
     log.an_answer_is_current_or_marked_as_stale: lambda era: (last_page(era, "rounds"), "items", []),
@@ -141,11 +151,7 @@ PLANTS = {
         "value",
         0,
     ),
-    alarms.an_absence_raises_an_alarm_and_nothing_else_does: lambda era: (
-        event(era, change="raised", kind="unreached"),
-        "sensors",
-        {"ranges": []},
-    ),
+    alarms.an_absence_raises_an_alarm_and_nothing_else_does: an_unfounded_absence,
     alarms.drift_rises_on_its_day: lambda era: (event(era, change="raised", kind="drift"), "time", stamp(0)),
     alarms.new_damage_is_paged_within_a_minute_whatever_fails: a_late_page,
 }
@@ -159,6 +165,7 @@ def is_found(rule, era):
     """None if the record has nothing of the kind to alter."""
     before = breaches(rule, era)
     try:
+        next(rule(era))
         holder, key, planted = PLANTS[rule](era)
     except StopIteration:
         return None

@@ -154,6 +154,11 @@ def every_block_that_is_due_has_a_median_or_a_founded_gap(era):
         for name in each["unreached"]
         for shift in (0, -BLOCK_S)
     }
+    for fault in era.faults:  # A host's crash also restarts the sensors that its last rounds have covered.
+        if fault["how"] == "kill" and any(name.startswith("host") for name in fault["names"]):
+            served = (era.items[x["item"]] for x in era.of("streamed", ever=True) if x["at"] < fault["at"])
+            last_s = max((seconds(each["time"]) for each in served), default=0) // BLOCK_S * BLOCK_S
+            missed |= {(name, last_s + shift) for name in site.mesh for shift in (0, BLOCK_S)}
     for name, blocks in due.items():
         for block_s in blocks:
             reason = gaps.get((name, block_s))
