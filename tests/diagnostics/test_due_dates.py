@@ -2,6 +2,7 @@
 
 from datetime import datetime
 
+import numpy as np
 import pytest
 
 from harness.charts import charted, show
@@ -12,6 +13,7 @@ from oddspan import Remote
 from oddspan.alarms.judge import ChargeReport
 from oddspan.diagnostics.batteries import drain_of
 from oddspan.protocol.battery import LOW_PARTS, code_of, parts_of, report_step_uc, spent_of
+from oddspan.sim.meter import Meters
 
 CAPACITY_UC, DAY = 7.2e9, 2880
 
@@ -46,19 +48,33 @@ def test_a_sensor_that_has_lately_worked_harder_is_reckoned_to_go_on_so():
     assert drain_of(reports(350, range(365 * DAY)), 0, 365 * DAY, 1200, CAPACITY_UC) == (1200, "reckoned")
 
 
-def test_no_battery_of_a_played_mesh_turns_low_before_its_due_date(tmp_path):
-    site = random_site(tmp_path / "site", "strip", 40, rounds=700, capacity_mah=0.06)
+def due_and_low(tmp_path, rounds, seed=0):
+    """By sensor: the round for which it is due in round 200, and that in which it reports to be low."""
+    site = random_site(tmp_path / "site", "strip", 40, rounds=700, capacity_mah=0.06, seed=seed)
     with served(site, tmp_path) as cluster:
         show(cluster, *charted(site, rounds=200))
         found = Remote(cluster.urls[0]).batteries().batteries
     due = {each.sensor: (datetime.fromisoformat(each.due) - START).total_seconds() / 30 for each in found}
-    rounds = played(site).decisions[::-1]
+    decisions = played(site, rounds=rounds).decisions[::-1]
     low = {
         site.names[sensor]: each.round
-        for each in rounds
+        for each in decisions
         for sensor, parts in each.charges
         if parts >= LOW_PARTS
     }
+    return due, low
+
+
+def test_no_battery_of_a_played_mesh_turns_low_before_its_due_date(tmp_path):
+    due, low = due_and_low(tmp_path, 700)
     assert len(low) > 20
     assert all(number / 2 < due[sensor] <= number for sensor, number in low.items())
     assert list(due.values()) == sorted(due.values())
+
+
+def test_due_dates_hold_while_no_neighbour_is_left_to_run_out(tmp_path, monkeypatch):
+    """If they are left, two sensors of this mesh spend eight times as much, and turn low early."""
+    monkeypatch.setattr(Meters, "empty", lambda meters: np.zeros(len(meters.radio), bool))
+    due, low = due_and_low(tmp_path, 350, seed=3)
+    assert len(low) > 5
+    assert all(due[sensor] <= number for sensor, number in low.items())
