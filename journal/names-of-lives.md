@@ -31,3 +31,15 @@ A term belongs to one start of one station. So the leader of a log's very first 
 Hosts of two logs do not hear each other, as each log has such lives. Hosts in lockstep never restart, and need no number.
 
 If another station than the first wins the first election, or the stations restart before the hosts start, even the first lives have long names. That costs what is measured below, and nothing else.
+
+## What it costs
+
+A long name takes six bytes more, and a report has two. A bridge of 600 sensors was played for 80 rounds, once with each kind of name. The figures are of its last 35 rounds, and no run lost a reading.
+
+| seed | of raw, short names | long | the worst 20 sensors, µC a round, short | long |
+|---|---|---|---|---|
+| 1 | 10.71% | 10.85% | 1,884 | 1,914 |
+| 2 | 10.35% | 10.49% | 1,995 | 2,026 |
+| 3 | 10.71% | 10.79% | 1,990 | 2,005 |
+
+So after a host's restart its mesh sends about 1% more than a real one would, and its hardest workers spend 1 to 2% more. A larger mesh was not measured.
