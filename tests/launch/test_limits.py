@@ -1,4 +1,4 @@
-"""Requests that used to take gigabytes, at a real station whose memory is capped."""
+"""Requests that could take gigabytes, at a real station whose memory is capped."""
 
 import base64
 import os

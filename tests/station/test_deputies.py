@@ -42,24 +42,24 @@ def deputies(site):
 
 def test_the_neighbour_of_an_absent_gateway_gets_its_deposit(deputies, site):
     said = mandates(deputies, site, 1, {1: Custody(0), 2: Custody(0)})
-    assert (said[1].wards, said[1].deposits, said[2].wards) == ([0], {0: deposit(0, 0)}, [])
+    assert (said[1].adopted_meshes, said[1].deposits, said[2].adopted_meshes) == ([0], {0: deposit(0, 0)}, [])
 
 
 def test_a_mesh_beyond_an_adopted_mesh_goes_with_it(deputies, site):
-    assert mandates(deputies, site, 1, {2: Custody(0)})[2].wards == [0, 1]
+    assert mandates(deputies, site, 1, {2: Custody(0)})[2].adopted_meshes == [0, 1]
 
 
 def test_a_gateway_that_is_still_connected_may_be_silent_for_two_rounds(deputies, site):
     said = [
         mandates(deputies, site, number, {1: Custody(0), 2: Custody(0)}, {0, 1, 2}) for number in (1, 2, 3)
     ]
-    assert [each[1].wards for each in said] == [[], [], [0]]
+    assert [each[1].adopted_meshes for each in said] == [[], [], [0]]
 
 
 def test_a_gateway_that_is_back_cannot_overwrite_its_deputys_deposit(deputies, site):
     theirs = deposit(1, 4, 0, since=3)
     said = mandates(deputies, site, 5, {0: Custody(4, deposit(0, 4)), 1: Custody(4, theirs), 2: Custody(0)})
-    assert (said[0].deposits, said[1].wards) == ({0: theirs}, [])
+    assert (said[0].deposits, said[1].adopted_meshes) == ({0: theirs}, [])
 
 
 def test_a_station_that_has_restarted_asks_for_a_whole_deposit(site):
@@ -151,10 +151,10 @@ def test_a_deposit_that_the_scratch_file_has_damaged_is_asked_for_again(fleet):
 def test_a_wide_outage_reads_the_links_of_only_the_meshes_that_a_deputy_can_reach(fleet):
     with patch.object(fleet, "links", wraps=fleet.links) as links:
         said = mandates(Deputies(), fleet, 0, dict.fromkeys(range(10), Custody(0)))
-    assert (said[9].wards, links.call_count) == ([10, 11, 12], 3)
+    assert (said[9].adopted_meshes, links.call_count) == ([10, 11, 12], 3)
 
 
 def test_scattered_outages_get_their_deputies_a_hundred_in_each_round(fleet):
     deputies, even = Deputies(), dict.fromkeys(range(0, 500, 2), Custody(0))
     rounds = (mandates(deputies, fleet, number, even).values() for number in range(3))
-    assert [sum(len(each.wards) for each in said) for said in rounds] == [100, 200, 250]
+    assert [sum(len(each.adopted_meshes) for each in said) for said in rounds] == [100, 200, 250]

@@ -9,7 +9,7 @@ from collections.abc import Collection
 from typing import Final
 
 import numpy as np
-from msgspec import Struct
+from msgspec import Struct, field
 from numpy.typing import ArrayLike, NDArray
 
 FEW_GATEWAYS: Final = 50
@@ -64,7 +64,7 @@ class Custody(Struct, frozen=True, omit_defaults=True):
 class Mandate(Struct, frozen=True, omit_defaults=True):
     """The stations' reply to a Custody."""
 
-    wards: list[int] = []
+    adopted_meshes: list[int] = field(default_factory=list, name="wards")
     """The absent gateways whose meshes it is to serve."""
     deposits: dict[int, Deposit] = {}
     """By mesh: those that it wants, and those of its meshes that another gateway has served last."""

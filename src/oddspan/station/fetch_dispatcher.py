@@ -49,7 +49,7 @@ class FetchDispatcher:
     def _wanting(self, row: int, finish: Finish) -> Finish:
         """A gateway fetches for its adopted meshes too, and for any other sensor that it covers."""
         wanted, wants, guests = Wants(), self.wants, set(self._guests.get(row, ()))
-        meshes = [row, *(finish.mandate.wards if finish.mandate else ())]
+        meshes = [row, *(finish.mandate.adopted_meshes if finish.mandate else ())]
         for mesh in wants if guests else meshes:
             for code, sensors in wants.get(mesh, {}).items():
                 if served := sensors if mesh in meshes else [each for each in sensors if each in guests]:

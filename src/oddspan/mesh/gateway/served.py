@@ -235,7 +235,7 @@ class ServedSensors:
         if mandate.lacking:
             self._depositor.forget()
         answered = {row for row, sensors in self._meshes.items() if not heard.isdisjoint(sensors)}
-        self._adopted_meshes.review(number, mandate.wards, ledger.adopted_meshes, answered)
+        self._adopted_meshes.review(number, mandate.adopted_meshes, ledger.adopted_meshes, answered)
         lacks = (2 * len(heard & self._meshes[row]) < len(self._meshes[row]) for row in ledger.adopted_meshes)
         unturned = len(self.unturned(absent))
         advances, self._unturned = 0 < unturned < self._unturned, unturned
