@@ -192,6 +192,7 @@ the code of its own time, and [the manual](../README.md#manual) describes today'
 - [The tests that changed in 0.4.0](eased-in-0.4.md)
 - [Tests that were eased before 0.4.0, and restored](restored-tests.md)
 - [Layout and names](layout-and-names.md)
+- [The source stays at 94,000 lines, as nearly all of it is promised behaviour](source-size.md)
 - [The first working version](first-working.md)
 
 ### Earlier meshes, whose code has gone
