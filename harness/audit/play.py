@@ -7,7 +7,6 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from dataclasses import asdict
-from functools import partial
 
 import httpx
 
@@ -17,6 +16,7 @@ from harness.audit.faults import Faults
 from harness.audit.site import FED_S, LOGGERS, Loggers, Structure
 
 AFTER_THE_LOSS_S = 45
+VERDICTS = "last_saved", "late", "fed", "pending"
 
 
 def start_alertmanager(cluster, stack):
@@ -41,34 +41,27 @@ def take_stock(cluster, clients, loggers):
     cluster.send(signal.SIGSTOP, *cluster.peers)
     time.sleep(5)
 
-    def at_rest(read, *keys):
-        """What `read` gives at each station, if meanwhile the `keys` of every status stay alike."""
+    def marks(*keys):
+        statuses = (cluster.get(name, "status") for name in cluster.keepers)
+        return {tuple(each[key] for key in keys) for each in statuses}
 
-        def marks():
-            statuses = (cluster.get(name, "status") for name in cluster.keepers)
-            return {tuple(each[key] for key in ("pending", *keys)) for each in statuses}
-
-        before = marks()
+    def at_each(read):
         with ThreadPoolExecutor() as pool:
-            found = dict(zip(cluster.keepers, pool.map(read, cluster.keepers), strict=True))
-        return len(before) == 1 and marks() == before and found
+            return dict(zip(cluster.keepers, pool.map(read, cluster.keepers), strict=True))
 
-    def alarms_and_alerts(name):
-        found = clients.all_alarms(name)
+    def alarms_at_rest():
+        before, found = marks("notes"), at_each(clients.all_alarms)
         time.sleep(3)
-        alerts[:] = [
-            httpx.get(f"{url}/api/v2/alerts", trust_env=False).json() for url in cluster.alertmanagers
-        ]
-        return found
+        alerts = [httpx.get(f"{url}/api/v2/alerts", trust_env=False).json() for url in cluster.alertmanagers]
+        return len(before) == 1 and marks("notes") == before and (found, alerts)
 
-    alerts = []
-    served = wait(
-        "a rest of the rounds", partial(at_rest, clients.all_readings, "last_saved", "late", "fed"), 300
-    )
-    for name, found in wait(
-        "a rest of the alarms", partial(at_rest, alarms_and_alerts, "notes"), 300
-    ).items():
-        served[name] |= found
+    def all_at_rest():
+        before, readings = marks(*VERDICTS), at_each(clients.all_readings)
+        alarms, alerts = wait("a rest of the alarms", alarms_at_rest, 300)
+        served = {name: readings[name] | alarms[name] for name in readings}
+        return len(before) == 1 and marks(*VERDICTS) == before and (served, alerts)
+
+    served, alerts = wait("a rest of the rounds", all_at_rest, 300)
     last = cluster.get(cluster.stations[0], "events", before=2**53, limit=1)[-1]
     with suppress(TimeoutError):  # The rules then name what is missing.
         wait("the webhook", lambda: (last["alarm"], last["change"], last["time"]) in clients.delivered, 90)
