@@ -7,7 +7,8 @@ from contextlib import closing
 
 import pytest
 
-from harness.sites import with_cells
+from harness.sites import random_site, with_cells
+from harness.station.port import port_server_for, tell
 from harness.web import pagers, receiver
 from harness.web.alarms import ALARM, busy_log, history_to_lend, post, withheld
 from harness.web.fake import Cluster, Log, decide, indexed, served, slight
@@ -243,6 +244,25 @@ def test_refusals_after_a_restart_take_back_no_borrowed_revision(tmp_path, doubt
         cluster.saving = False
         told = eventually(lambda: get(f"{cluster.urls[0]}/api/pending/alarms"))
         assert [each["alarm"] for each in told] == ["outlier-4-2", *absences]
+
+
+@pytest.mark.parametrize(("has_seen_them", "absences"), [(False, []), (True, ["unreached-9"])])
+def test_a_station_that_was_cut_off_pages_no_absence_for_the_rounds_that_passed_unseen(
+    tmp_path, has_seen_them, absences
+):
+    """The gateways may reach it again before the stations that have judged those rounds."""
+    site = small_site(tmp_path)
+    mesh = random_site(tmp_path / "mesh", "star", site.sensors, rounds=20)
+    port_server, slots, decisions = port_server_for(mesh, 1), mesh.round_slots, []
+    for number in range(13) if has_seen_them else (0, 12):
+        for slot in number * slots + 5, (number + 1) * slots - 5:
+            decisions += tell(port_server, 0, 30 * slot / slots, slot)[1]
+    assert [(each.round, each.status) for each in decisions[:12]] == [(n, "refused") for n in range(12)]
+    with served(site, tmp_path) as cluster:
+        cluster.pending += [*decisions[:12], *(decide(site, number, [4]) for number in range(12, 15))]
+        cluster.saving = False
+        told = eventually(lambda: get(f"{cluster.urls[0]}/api/pending/alarms"))
+        assert [each["alarm"] for each in told] == [*absences, "outlier-4-14"]
 
 
 @pytest.mark.parametrize("restarted", [False, True])

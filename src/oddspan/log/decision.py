@@ -38,6 +38,8 @@ _RIVALS: Final = 128
 
 LACKS_REVISION: Final = "the gateways answered under a revision that this station lacks"
 """A reason for refusing that says nothing of the sensors."""
+UNSEEN: Final = "no gateway's answer reached the station, which was down or cut off during this round"
+"""Nor does this one, as long as another station may have judged the round."""
 LACKS_RECORDS: Final = "some records of this time had not reached the feed"
 """The reason of a `partial` verdict which a fuller one may yet follow."""
 PEAKS: Final = "these are the peaks beyond a limit among a logger's further records of this round"

@@ -28,7 +28,7 @@ from oddspan.errors import DecodeError
 from oddspan.history.episodes import NumberedEvent
 from oddspan.history.index import AlarmIndex
 from oddspan.history.views import AlarmViews
-from oddspan.log.decision import LACKS_REVISION, Decision, refused
+from oddspan.log.decision import LACKS_REVISION, UNSEEN, Decision, refused
 from oddspan.log.late import verdict_of
 from oddspan.paging.early import EarlyPage
 from oddspan.paging.indexer import AlarmIndexer
@@ -108,7 +108,7 @@ class _Forecast:
         stop = late.rounds_before if late else sys.maxsize
         page = await self._backend.pending(min(_PENDING_BATCH, max(stop - self.rounds, 0)), self.rounds)
         if decisions := [each for each in page if each.round < stop]:
-            await asyncio.to_thread(self.take, decisions)
+            await asyncio.to_thread(self.take, decisions, are_pending=True)
         elif lates:
             self._late += 1
             if late:
@@ -131,7 +131,7 @@ class _Forecast:
             self._unlent.add(held.seal)
         return decision, logged, self._views
 
-    def take(self, decisions: Sequence[Decision]) -> None:
+    def take(self, decisions: Sequence[Decision], are_pending: bool = False) -> None:
         logged, first = self._backend.history(), self._backend.first_unsaved()
         for each in decisions:
             decision, history, views = self._opened(each, logged)
@@ -145,7 +145,7 @@ class _Forecast:
                 self._follow_loan(history, decision.revision, history is not logged)
             # Other stations have most likely judged these. A verdict is true even on an old disk.
             missed = decision.status == "refused" and decision.round < first
-            if missed or decision.reason == LACKS_REVISION:
+            if missed or decision.reason == LACKS_REVISION or (are_pending and decision.reason == UNSEEN):
                 self._panel.tracker.rounds = decision.round + 1
             else:
                 site = history.sites[decision.revision]

@@ -25,7 +25,7 @@ from numpy.typing import NDArray
 
 from oddspan.detect.method import CLASSIC, DETECTOR
 from oddspan.detect.query import ChannelQuery, Query
-from oddspan.log.decision import Decision, refused
+from oddspan.log.decision import UNSEEN, Decision, refused
 from oddspan.protocol.radio import EXCHANGE_SLOTS
 from oddspan.protocol.settings import Settings
 from oddspan.protocol.wire import FEW_GATEWAYS, Answer, Ask, Finish
@@ -602,6 +602,8 @@ class Conductor:
             )
 
     def _why_not(self, reports: dict[int, ParsedAnswer]) -> str:
+        if not (self._heard or self._lockstep) and self._now >= self._end + self._round_slots:
+            return UNSEEN
         if not (self._heard or self._up):
             return "no gateway was up: each had lost power, or its host was down, paused or cut off"
         if not self._heard:
