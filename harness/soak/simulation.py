@@ -315,7 +315,7 @@ def _matching_summaries():
 
 
 @contextmanager
-def _lasting_names():
+def lasting_names():
     """Two plans or clusters of one name seldom meet, so they are caught as they are named."""
     meanings, learn, end = {}, Aggregators.learn, Collector.end
 
@@ -346,7 +346,7 @@ def simulate(seed, tell=lambda line: None, **fixed):
         scenario.as_if_large(),
         honest_gateways(),
         _matching_summaries(),
-        _lasting_names(),
+        lasting_names(),
         _schedules() as schedules,
         _quiet(),
     ):

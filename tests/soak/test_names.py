@@ -3,9 +3,11 @@
 import pytest
 from msgspec import msgpack
 
+from harness.log.stations import BrokenPromise
+from harness.soak import planted
 from harness.soak.processes import simulated_time
 from harness.soak.scenario import Scenario
-from harness.soak.simulation import World
+from harness.soak.simulation import World, lasting_names
 from oddspan.mesh.routes import Flash
 
 CALM = {"protocol": "detector", "shape": "strip", "sensors": 60, "degree": 8, "loss": 0, "burst_slots": None}
@@ -16,7 +18,7 @@ CALM |= {"gateways": 1, "hosts": 3, "scaled": True, "scale": 40, "byte_cost": 10
 @pytest.fixture
 def world(tmp_path):
     scenario = Scenario(1, **CALM)
-    with scenario.as_if_large():
+    with scenario.as_if_large(), lasting_names():
         world = World(scenario, scenario.write(tmp_path), lambda line: None)
         with simulated_time(world.now_s):
             yield world
@@ -50,7 +52,7 @@ def first_names(world, host):
     return found
 
 
-def test_a_host_that_starts_behind_one_that_ran_on_gives_no_name_again(world):
+def named_in_two_lives(world):
     """No round is saved, the gateway's host loses its folder, and a partition hides the one that ran on."""
     stations, (ran_on, home, beyond) = world.stations, world.shelves
     world.heal_hosts()
@@ -67,13 +69,22 @@ def test_a_host_that_starts_behind_one_that_ran_on_gives_no_name_again(world):
         world.kill_host(host, quietly=True)
         world.shelves[host].save(None)
         world.start_host(host)
-    for first, second in zip(before, first_names(world, home), strict=True):
+    return zip(before, first_names(world, home), strict=True)
+
+
+def test_a_host_that_starts_behind_one_that_ran_on_gives_no_name_again(world):
+    for first, second in named_in_two_lives(world):
         assert {name[1] for name in first} == {name[1] for name in second}
         assert first.isdisjoint(second)
 
     world.heal()
     saved = len(world.saved)
     run_until(world, lambda: any(each.status == "complete" for each in world.saved[saved:]))
+
+
+def test_the_simulation_finds_a_name_that_is_given_twice(world):
+    with planted.lives_share_names(), pytest.raises(BrokenPromise, match="was given twice"):
+        named_in_two_lives(world)
 
 
 def test_only_a_hosts_first_life_has_the_short_names_of_a_real_mesh(world):
