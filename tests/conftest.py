@@ -51,9 +51,11 @@ def pytest_runtest_makereport():
 
 
 @pytest.fixture(autouse=True)
-def _log_level():
-    """A test that runs a command lowers it, and a later one that expects no message would then get some."""
+def _process_settings():
+    """A command that runs in a test changes these, and later tests count messages and weigh memory."""
+    thresholds = gc.get_threshold()
     yield
+    gc.set_threshold(*thresholds)
     logging.getLogger("oddspan").setLevel(logging.NOTSET)
 
 
