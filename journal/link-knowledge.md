@@ -69,18 +69,19 @@ Every measured schedule was drawn anew, and these tests changed their results.
 - On a wrong survey, one sensor of 1,200 got no order for a snapshot in 17 rounds, while new routes filled the downlink. That was one seed of eight, against none at 2c98d2ff, and the next change of schedules ended it. I did not find why its order was left out.
 
 ## Even links
-Where all links lose 5%, the noise of a census made some look twelve times as risky as others, and that outweighed wear. The same lucky sensors got the trunk, and a new battery was passed over.
-The cap of 16 is there for the few poor links that a class may hide. So the rule is now a test. If the survey has one class, and a census of 100 links shows no more spread than chance,
-every link counts as the mean, unless it lost three standard deviations more. No generated bridge has one class: short runs of `rough` and `storms-2` gave the same figures as before.
+Where all links lose 5%, as on the built-in bridge, the noise of a census makes some look twelve times as risky as others. That outweighs wear, so a new battery is passed over.
+The cap of 16 is there for the few poor links that a class may hide. So I made it [a test](patches/even-links-count-alike.patch). If the survey has one class, and a census shows no more spread than chance,
+every link counts as the mean, unless it lost three standard deviations more. Uneven sites are untouched by that.
 
 | the survey's weight | the new battery takes the first measured shift | and the second, after a later change |
 |---|---|---|
-| At most 16 | 15 of 30 seeds | 0 of 5 |
+| **At most 16** | 15 of 30 seeds | 0 of 5 |
 | At most 200, but for links that stand out | 6 of 6 | 1 of 3 |
-| **All alike, but for those** | 4 of 4 | 4 of 4 |
+| All alike, but for those | 4 of 4 | 4 of 4 |
 
-With 200, differences of 1% in the tries still outweighed the prices of unworn sensors. The same rule for each class of a survey with many was dropped: it changes every site whose survey is right, and there was no scored run for that.
-Even meshes drew new schedules. An aggregator that only one neighbour hears lost its readings in 6 of 16 scenes, against 9 of 16 before.
+**It was taken back,** since it cost the worst off more than it gave. On a built-in bridge of 200, rounds 30 to 49 cost the worst sensor 1,239 to 1,479 µC on six seeds, against 1,063 to 1,341. It was worse on each.
+The mean sensor paid 3% less. The dearest aggregators had 13 to 15 children in place of 5 to 10, so the noise had been spreading seats that the forest's prices do not. With tiny batteries, the tenth death came 6 to 8% sooner on three seeds of three.
+Believing in even links for the trunk alone is untried.
 
 ## What did not pay
 | tried | outcome |

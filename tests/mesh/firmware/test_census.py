@@ -59,20 +59,6 @@ def test_a_few_poor_links_among_even_ones_stand_out(tmp_path):
     assert believed[poor].min() > np.percentile(believed[~poor], 99)
 
 
-@pytest.mark.parametrize("seed", range(4))
-def test_the_noise_of_a_census_does_not_tell_even_links_apart(tmp_path, seed):
-    graph = graph_of(random_site(tmp_path, "strip", 200, degree=12))
-    believed = measured(graph, graph.surveyed, np.random.default_rng(seed)).loss()
-    assert np.percentile(believed, [0, 95]) == pytest.approx(0.05, abs=0.005)
-
-
-def test_a_single_poor_link_among_even_ones_stands_out(tmp_path):
-    graph = graph_of(random_site(tmp_path, "strip", 200, degree=12))
-    poor = both_ways(graph, np.arange(len(graph.heads)) == 0)
-    believed = measured(graph, np.where(poor, 0.4, graph.surveyed), np.random.default_rng(0)).loss()
-    assert believed[poor].min() > 3 * np.median(believed)
-
-
 def test_without_a_census_the_survey_is_believed(tmp_path):
     graph = graph_of(site_with_hubs(tmp_path, 200, 1))
     assert Estimates(graph).loss() == pytest.approx(graph.surveyed)

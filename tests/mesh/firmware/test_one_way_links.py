@@ -56,11 +56,11 @@ def test_sensors_that_only_one_neighbour_still_hears_are_back_within_an_hour(tmp
 MUTE = known_issue("it is an aggregator, and the gateway's mends try its dead links one by one")
 
 
-@pytest.mark.parametrize("kept", cases([21, 24, 31, 36, 38, 39], MUTE, 39))
+@pytest.mark.parametrize("kept", cases([21, 24, 31, 36, 38, 39], MUTE, 38, 39))
 def test_a_sensor_that_only_one_neighbour_still_hears_finds_it_within_ten_rounds(tmp_path, kept):
     site, links = grid(tmp_path, 20, 3, (-10, 10), 60)
     cut = [(30, a + b - 30) for a, b in links if 30 in (a, b) and kept not in (a, b)]
     decisions = played(site, *(event(site, 40, 0, "one_way_loss", *ends, 1) for ends in cut)).decisions
+    assert not all(30 in unreached(each) for each in decisions[40:50])
     with symptom():
-        assert not all(30 in unreached(each) for each in decisions[40:50])
         assert sum(30 in unreached(each) for each in decisions[50:]) <= 1

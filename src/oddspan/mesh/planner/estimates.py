@@ -17,14 +17,7 @@ COUNTS: Final = 5
 """For each edge. The last is for engineers alone: its grade in the latest report, counted from 1."""
 _SURVEY_PROBES: Final = 2, 6, 16
 """The survey counts as so many probes: at least, until a census shows more, and at most. With more, the few
-poor links among good ones would hide."""
-_EVEN_EDGES: Final = 200
-"""A census of so many can bear out a survey which found all links alike."""
-_ALIKE_PROBES: Final = 1e6
-"""That survey then counts as so many, but for a link that stands out. A planner that followed the noise of
-the probes would give the same lucky sensors shift after shift."""
-_CHANCE: Final = 3
-"""So many standard deviations may be chance."""
+poor links among even ones would hide."""
 _CLASS_LOSSES: Final = np.geomspace(0.012, 0.7, 12)
 _FEW_LINKS: Final = 40
 """What so many edges show of their class counts as much as the survey's word."""
@@ -124,21 +117,10 @@ class Estimates:
 
         mean = ratio(lost, probes)
         surplus = lost - mean * probes
-        common = surplus * surplus[graph.reverse]
-        spread = ratio(common, probes * probes[graph.reverse]).clip(1e-9)
-        noise = ratio(surplus**2 - spread * probes**2, probes)
-        weight = (noise / spread).clip(least, most)
-        is_even = (
-            np.count_nonzero(probes) >= _EVEN_EDGES
-            and not np.ptp(classes)
-            and common.sum() < _CHANCE * np.sqrt(2 * np.sum(common**2))  # Each link is in the sum twice.
-            and np.sum(surplus**2) < 2 * lost.sum()  # Links that work one way show only here.
-        )
-        usual_surplus = _CHANCE * np.sqrt(noise.clip(0) * (probes + probes[graph.reverse]))
-        alike = is_even & (surplus + surplus[graph.reverse] <= usual_surplus)
+        spread = ratio(surplus * surplus[graph.reverse], probes * probes[graph.reverse]).clip(1e-9)
+        weight = (ratio(surplus**2 - spread * probes**2, probes) / spread).clip(least, most)
         doubt = _FEW_LINKS / (_FEW_LINKS + np.bincount(classes, probes > 0)[classes])
-        weight += doubt * (usual - weight)
-        return mean + doubt * (graph.surveyed - mean), np.where(alike, _ALIKE_PROBES, weight)
+        return mean + doubt * (graph.surveyed - mean), weight + doubt * (usual - weight)
 
     def loss(self) -> Floats:
         graph, (probes, lost, tries, failures, _) = self._graph, self.counts
