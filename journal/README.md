@@ -76,6 +76,7 @@ the code of its own time, and [the manual](../README.md#manual) describes today'
 - [Knocks: asking whether a missing sensor is alive](knocks.md)
 - [Losses that lasted](lasting-losses.md)
 - [Planned meshes of 75 hops or more](planned-deep-meshes.md)
+- [Names that no restarted host can give again](names-of-lives.md)
 
 ### The mesh: measured days and predictions
 
