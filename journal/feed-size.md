@@ -28,7 +28,7 @@ These were only counted by eye:
 | Asking the log for forgotten readings | 110 | Very late records are compared with too few others |
 | Emptying a former topic's queue | 60 | Its messages are lost |
 | Dating held lines by the machine's uptime | 55 | An operator must release them after a clock is set |
-| One schema in place of fourteen migrations | 45 | A new mechanism, on the only copy of unsaved records. [One migration for each release](source-size.md) later saved 14 |
+| One schema in place of fourteen migrations | 45 | A new mechanism, on the only copy of unsaved records. [One migration for each release](source-size.md) was tried later, and taken back |
 
 All of those together leave about 6,200 lines. I had expected the guesses to be a fifth of the package, and they are under a tenth. The growth since 0.4.1 is in features:
 JSON and its presets, `add-source`, peaks, lateness, `held` and `recover-revisions`.

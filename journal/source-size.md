@@ -56,10 +56,12 @@ It does rule out thousands of dead ones.
 
 | change | lines of `src`, by itself |
 |---|---|
-| The spool has one migration for each release, in `feed/schema.py`. A new spool, and those of 0.4.0 and 0.4.1, get the same tables and rows as before | -14 |
+| The spool's migrations have a module, `feed/schema.py`, and run in one transaction | +12 |
 | Each idiom is written once, and the unused members have gone | -19 |
 | `calibrate` and `tune` have a module each, and progress has one | +37 |
 | Two switches say when to turn them on, and two unread attributes have gone | +6 |
+
+One migration for each release saved 26 lines, and was taken back. 0.4.1 saved each of its steps by itself, so a kill could leave a spool between two releases, which then no longer opened.
 
 Sharing a short idiom saves next to nothing, since each user needs an import.
 

@@ -50,7 +50,7 @@ def test_a_line_that_36f3acb1_held_in_a_fed_folder_is_decided_by_a_later_one(tmp
     for each in folder, tmp_path / "feed":
         each.mkdir()
     with closing(sqlite3.connect(tmp_path / "feed" / spool.FILE)) as db, db:
-        db.executescript(f"{schema.AS_OF_0_4_0} PRAGMA user_version = 1;")
+        db.executescript(f"{schema.STEPS[0]} PRAGMA user_version = 1;")
         cursor = b"\0" + bytes(folder), b"first.csv", msgpack.encode({"stream": 7, "row": 3})
         db.execute("INSERT INTO cursors VALUES (?, ?, 7, 3, ?)", cursor)
         db.execute("INSERT INTO openings VALUES (7, 1, ?)", (lines[0] + lines[1],))
@@ -61,11 +61,27 @@ def test_a_line_that_36f3acb1_held_in_a_fed_folder_is_decided_by_a_later_one(tmp
         assert [readings(each) for each in bench.run(30)] == [[600, 601], [602, 603]]
 
 
-@pytest.mark.parametrize(("version", "cause"), [(5, "half upgraded"), (schema.VERSION + 1, "later version")])
-def test_a_spool_that_no_release_has_left_is_refused_and_kept_as_it_is(tmp_path, version, cause):
+def contents(folder):
+    with closing(sqlite3.connect(folder / spool.FILE)) as db:
+        return list(db.iterdump())
+
+
+@pytest.mark.parametrize("version", range(2, schema.VERSION))
+def test_a_spool_whose_upgrade_was_killed_after_any_step_opens_whole(tmp_path, version):
+    whole, half = (unpack("36f3acb1.feed.tar.xz", tmp_path / name) / "data/gateway_0" for name in "ab")
+    with closing(sqlite3.connect(half / spool.FILE)) as db:
+        db.create_function("shown", 1, bytes.decode)
+        db.executescript(f"{''.join(schema.STEPS[1:version])} PRAGMA user_version = {version};")
+        assert db.execute("SELECT count(*) FROM pieces").fetchone()[0]
+    for folder in whole, half:
+        spool.FeedSpool(folder).db.close()
+    assert contents(half) == contents(whole)
+
+
+def test_a_spool_of_a_later_version_is_refused_and_kept_as_it_is(tmp_path):
     with closing(sqlite3.connect(tmp_path / spool.FILE)) as db:
-        db.executescript(f"{schema.AS_OF_0_4_0} PRAGMA user_version = {version};")
-        before = list(db.iterdump())
-        with pytest.raises(UserError, match=cause):
-            spool.FeedSpool(tmp_path)
-        assert list(db.iterdump()) == before
+        db.executescript(f"{schema.STEPS[0]} PRAGMA user_version = {schema.VERSION + 1};")
+    before = contents(tmp_path)
+    with pytest.raises(UserError, match="later version"):
+        spool.FeedSpool(tmp_path)
+    assert contents(tmp_path) == before

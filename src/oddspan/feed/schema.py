@@ -1,8 +1,8 @@
-"""The tables of a feed's spool, as each release has changed them. A new spool takes every step."""
+"""The tables of a feed's spool, as each version has changed them. A new spool takes every step."""
 
 from typing import Final
 
-AS_OF_0_4_0: Final = """
+_FIRST_SCHEMA: Final = """
 CREATE TABLE state (body BLOB);
 CREATE TABLE cursors (
     source BLOB, name BLOB, stream INTEGER, row INTEGER, body BLOB, PRIMARY KEY (source, name)
@@ -25,83 +25,111 @@ CREATE TABLE spares (place INTEGER, layer INTEGER, sensors BLOB, offsets BLOB, P
 CREATE TABLE latest (layer INTEGER PRIMARY KEY, times BLOB);
 CREATE TABLE outbox (serial INTEGER PRIMARY KEY, place INTEGER, digest BLOB, body BLOB);
 """
-
-_TO_0_4_1: Final = """
+_SECOND_SCHEMA: Final = """
 ALTER TABLE pieces ADD source TEXT DEFAULT '';
 ALTER TABLE pieces ADD columns BLOB DEFAULT x'';
 ALTER TABLE pieces ADD cause TEXT DEFAULT '';
 ALTER TABLE pieces ADD lines INTEGER DEFAULT 0;
-ALTER TABLE pieces ADD bearings BLOB DEFAULT x'';
-ALTER TABLE pieces ADD boot TEXT DEFAULT '';
-ALTER TABLE pieces ADD uptime_us INTEGER DEFAULT 0;
-ALTER TABLE pieces ADD unended INTEGER DEFAULT 0;
 CREATE INDEX by_arrival ON pieces (held, read_us, id);
-CREATE INDEX half_lines ON pieces (stream, unended) WHERE unended;
-UPDATE pieces SET source = coalesce((
-    SELECT path FROM (SELECT stream, shown(substr(cursors.source, 2)) AS path FROM cursors) AS own
-    WHERE own.stream = pieces.stream OR instr(pieces.origin, path || '/') = 1
-    ORDER BY length(path) DESC
-), '') WHERE stream > 0;
 ALTER TABLE openings ADD earlier TEXT DEFAULT '';
 UPDATE openings SET earlier = coalesce((
     SELECT text FROM openings AS other WHERE other.stream = openings.stream AND other.row < openings.row
     ORDER BY other.row DESC LIMIT 1
 ), '');
-ALTER TABLE rounds ADD doubted BLOB DEFAULT x'';
-ALTER TABLE rounds ADD unheard BLOB DEFAULT x'';
-ALTER TABLE rounds ADD labels BLOB DEFAULT x'';
-ALTER TABLE rounds ADD awaits INTEGER;
 ALTER TABLE rivals ADD lone INTEGER DEFAULT 0;
 ALTER TABLE rivals ADD verdict BLOB;
-ALTER TABLE rivals ADD label INTEGER DEFAULT 0;
-CREATE TABLE memory (name TEXT PRIMARY KEY, body BLOB);
 CREATE TABLE habits (logger INTEGER PRIMARY KEY, body BLOB);
 CREATE TABLE writers (form TEXT, sensor TEXT, logger INTEGER, PRIMARY KEY (form, sensor));
-CREATE TABLE labels (sensor TEXT, label TEXT, digest BLOB, UNIQUE (sensor, digest));
-CREATE TABLE unlisted (place INTEGER PRIMARY KEY, sensors BLOB);
-CREATE TABLE late (place INTEGER, verdict BLOB, UNIQUE (place, verdict));
-CREATE TABLE clocks (clock INTEGER PRIMARY KEY, tick INTEGER, origin INTEGER);
-CREATE TABLE blanks (place INTEGER, verdict BLOB, sensors BLOB, PRIMARY KEY (place, verdict));
-CREATE TABLE blanked (
-    place INTEGER, time_us INTEGER, sensor INTEGER, value REAL, label INTEGER, UNIQUE (place, sensor)
-);
+CREATE TABLE units (sensor TEXT UNIQUE, label TEXT);
 CREATE TABLE logged (place INTEGER PRIMARY KEY, covered BLOB);
 CREATE TABLE logged_late (verdict BLOB PRIMARY KEY);
-CREATE TABLE logged_blank (place INTEGER, sensors BLOB);
-CREATE TABLE logged_under (place INTEGER, revision INTEGER, covered BLOB);
-CREATE INDEX logged_at ON logged_under (place);
+CREATE TABLE memory (name TEXT PRIMARY KEY, body BLOB);
 """
+STEPS: Final = (
+    _FIRST_SCHEMA,
+    _SECOND_SCHEMA,
+    """
+    ALTER TABLE pieces ADD bearings BLOB DEFAULT x'';
+    """,
+    """
+    ALTER TABLE rounds ADD doubted BLOB DEFAULT x'';
+    ALTER TABLE pieces ADD boot TEXT DEFAULT '';
+    ALTER TABLE pieces ADD uptime_us INTEGER DEFAULT 0;
+    """,
+    """
+    CREATE TABLE unlisted (place INTEGER PRIMARY KEY, sensors BLOB);
+    UPDATE pieces SET source = coalesce((
+        SELECT path FROM (SELECT stream, shown(substr(cursors.source, 2)) AS path FROM cursors) AS own
+        WHERE own.stream = pieces.stream OR instr(pieces.origin, path || '/') = 1
+        ORDER BY length(path) DESC
+    ), '') WHERE source = '' AND stream > 0;
+    """,
+    """
+    CREATE TABLE ahead (time_us INTEGER, digest BLOB, file TEXT, PRIMARY KEY (time_us, digest));
+    """,
+    """
+    ALTER TABLE rounds ADD unheard BLOB DEFAULT x'';
+    """,
+    """
+    ALTER TABLE rounds ADD labels BLOB DEFAULT x'';
+    ALTER TABLE rounds ADD awaits INTEGER;
+    ALTER TABLE rivals ADD label INTEGER DEFAULT 0;
+    CREATE TABLE labels (sensor TEXT, label TEXT, digest BLOB, UNIQUE (sensor, digest));
+    INSERT INTO labels SELECT sensor, label, x'' FROM units ORDER BY rowid;
+    DROP TABLE units;
+    """,
+    """
+    CREATE TABLE baselines (digest BLOB PRIMARY KEY, body BLOB);
+    CREATE TABLE late (place INTEGER, verdict BLOB, UNIQUE (place, verdict));
+    CREATE TABLE blanks (place INTEGER, verdict BLOB, sensors BLOB, PRIMARY KEY (place, verdict));
+    """,
+    """
+    ALTER TABLE baselines ADD terms INTEGER DEFAULT 4;
+    CREATE TABLE clocks (clock INTEGER PRIMARY KEY, tick INTEGER, origin INTEGER);
+    CREATE TABLE logged_under (place INTEGER, revision INTEGER, covered BLOB);
+    CREATE TABLE blanked (
+        place INTEGER, time_us INTEGER, sensor INTEGER, value REAL, label INTEGER, UNIQUE (place, sensor)
+    );
+    CREATE INDEX logged_at ON logged_under (place);
+    """,
+    """
+    CREATE TABLE logged_blank (place INTEGER, sensors BLOB);
+    ALTER TABLE pieces ADD unended INTEGER DEFAULT 0;
+    CREATE INDEX half_lines ON pieces (stream, unended) WHERE unended;
+    """,
+    """
+    CREATE TABLE revisions (number INTEGER PRIMARY KEY, digest BLOB, body BLOB);
+    DELETE FROM memory WHERE name = 'digests' OR (name = 'setbacks' AND length(body) = 1);
+    DROP TABLE ahead;
+    CREATE TABLE ahead (time_us INTEGER, layer INTEGER, came_us INTEGER, keys BLOB, state INTEGER);
+    CREATE INDEX ahead_at ON ahead (time_us);
+    CREATE INDEX ahead_as ON ahead (state);
+    ALTER TABLE pieces ADD released INTEGER DEFAULT 0;
+    DROP TABLE baselines;
+    """,
+    """
+    CREATE TABLE peaks (
+        place INTEGER PRIMARY KEY, came_s REAL, extremes BLOB, shown BLOB DEFAULT x'', run BLOB DEFAULT x''
+    );
+    CREATE INDEX unshown ON peaks (place) WHERE came_s IS NOT NULL;
+    CREATE INDEX with_extremes ON peaks (place) WHERE extremes != x'';
+    CREATE TABLE peak_verdicts (place INTEGER, verdict BLOB);
+    """,
+    """
+    UPDATE pieces SET stream = 0 WHERE stream = -1;
+    UPDATE pieces SET bearings = x'';
+    ALTER TABLE pieces RENAME bearings TO rows;
+    CREATE TABLE pins (
+        source TEXT, layer INTEGER, form TEXT, terms BLOB, body BLOB, UNIQUE (source, layer, form)
+    );
+    CREATE TABLE autumn (
+        first_us INTEGER, writer TEXT, line INTEGER, place TEXT, time_us INTEGER, sound INTEGER,
+        UNIQUE (first_us, writer, line, place)
+    );
+    """,
+)
+"""Each leads from the version before to its own. 0.4.0 took one, and 0.4.1 eleven.
 
-_TO_0_5_0: Final = """
-DROP TABLE IF EXISTS ahead;
-DROP TABLE IF EXISTS baselines;
-DELETE FROM memory WHERE name = 'digests' OR (name = 'setbacks' AND length(body) = 1);
-UPDATE pieces SET bearings = x'', stream = CASE stream WHEN -1 THEN 0 ELSE stream END;
-ALTER TABLE pieces RENAME bearings TO rows;
-ALTER TABLE pieces ADD released INTEGER DEFAULT 0;
-CREATE TABLE revisions (number INTEGER PRIMARY KEY, digest BLOB, body BLOB);
-CREATE TABLE ahead (time_us INTEGER, layer INTEGER, came_us INTEGER, keys BLOB, state INTEGER);
-CREATE INDEX ahead_at ON ahead (time_us);
-CREATE INDEX ahead_as ON ahead (state);
-CREATE TABLE peaks (
-    place INTEGER PRIMARY KEY, came_s REAL, extremes BLOB, shown BLOB DEFAULT x'', run BLOB DEFAULT x''
-);
-CREATE INDEX unshown ON peaks (place) WHERE came_s IS NOT NULL;
-CREATE INDEX with_extremes ON peaks (place) WHERE extremes != x'';
-CREATE TABLE peak_verdicts (place INTEGER, verdict BLOB);
-CREATE TABLE pins (
-    source TEXT, layer INTEGER, form TEXT, terms BLOB, body BLOB, UNIQUE (source, layer, form)
-);
-CREATE TABLE autumn (
-    first_us INTEGER, writer TEXT, line INTEGER, place TEXT, time_us INTEGER, sound INTEGER,
-    UNIQUE (first_us, writer, line, place)
-);
+They stay apart, since 0.4.1 saved each by itself, and so could be killed between any two.
 """
-
-VERSION: Final = 14
-UPGRADES: Final = {
-    0: AS_OF_0_4_0 + _TO_0_4_1 + _TO_0_5_0,
-    1: _TO_0_4_1 + _TO_0_5_0,
-    11: _TO_0_5_0,
-}
-"""By the version of a new spool, and of those that the releases have left. Each is one transaction."""
+VERSION: Final = len(STEPS)

@@ -19,7 +19,7 @@ from typing import Any, Final, NamedTuple, TypeVar
 from msgspec import Struct, field, msgpack
 
 from oddspan.errors import UserError
-from oddspan.feed.schema import UPGRADES, VERSION
+from oddspan.feed.schema import STEPS, VERSION
 from oddspan.medians.book import MedianBook
 from oddspan.net.config import FEED
 from oddspan.protocol.names import CLOCK_BITS, Names, RoundName
@@ -155,11 +155,9 @@ class FeedSpool:
     def _upgrade(self, version: int) -> None:
         if version > VERSION:
             raise UserError(f"{self.path} is from a later version of oddspan; upgrade this one")
-        if version not in UPGRADES:
-            raise UserError(f"{self.path} is half upgraded; first start the version that began that")
         if version:
             self._copy_to(self.path.with_name(f"feed-before-upgrade-{version}.sqlite"))
-        self.db.executescript(f"BEGIN; {UPGRADES[version]} PRAGMA user_version = {VERSION}; COMMIT;")
+        self.db.executescript(f"BEGIN; {''.join(STEPS[version:])} PRAGMA user_version = {VERSION}; COMMIT;")
 
     def _copy_to(self, path: Path) -> None:
         """It has the only copy of unsaved records, so none must rest on a migration alone."""
