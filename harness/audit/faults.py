@@ -120,7 +120,7 @@ class Faults:
         ]
         every += [partial(self.a_host, how) for how in ("kill", "pause", "cut") if self.cluster.hosts]
         others = [self.apart, self.power_cut, self.one_never_returns, self.pair_loses_one, self.storm]
-        others += [self.exchange, self.shrink_and_grow, self.move, self.storm]
+        others += [self.exchange, self.shrink_and_grow, self.move, self.storm, self.gateways_return_first]
         others += [self.logger_behind] * len(self.cluster.feeds)
         every += map(partial, others)
         return self.dice.sample(every, len(every))
@@ -172,6 +172,14 @@ class Faults:
         ways = between(stations[1:], [stations[0], *self.cluster.peers])
         with self.noted("apart", stations), self.cluster.wires.cut(ways):
             time.sleep(20)
+
+    def gateways_return_first(self):
+        """A station that was cut off hears of the rounds that it missed before it learns their verdicts."""
+        cluster, name = self.cluster, self._anyone()
+        with self.noted("cut", [name]), cluster.wires.cut(between([name], cluster.keepers)):
+            with cluster.wires.cut(between([name], cluster.peers)):
+                time.sleep(66 / cluster.structure.speed)
+            time.sleep(8)
 
     def power_cut(self):
         self.suffer("kill", *self.cluster.stations, *self.cluster.peers)
