@@ -189,6 +189,7 @@ the code of its own time, and [the manual](../README.md#manual) describes today'
 - [The promise check on 0.3](promise-check-0.3.md)
 - [The promise check on 0.4, with simulated hosts](promise-check-0.4.md)
 - [The promise check with real gateways](promise-check-real-gateways.md)
+- [The audit of 0.5](audit.md)
 - [Tests and promises that were eased in 0.3.0](eased-in-0.3.md)
 - [The tests that changed in 0.4.0](eased-in-0.4.md)
 - [Tests that were eased before 0.4.0, and restored](restored-tests.md)
