@@ -13,6 +13,7 @@ from harness.web.fake import START, decide, served
 from harness.web.helpers import answered, get, http, small_site, with_sensor
 from oddspan.api import periods
 from oddspan.api.periods import Periods, stretches_in
+from oddspan.cli.client import TableName, export
 from oddspan.client import StationSource
 from oddspan.errors import UserError
 from oddspan.exports.sources import write_run
@@ -100,6 +101,15 @@ def test_events_are_found_by_their_times(cluster, start_s):
 
 def test_a_report_counts_only_the_rounds_of_its_period(cluster):
     assert "6 rounds, numbered 4 to 23" in report(oddspan.Results(cluster.urls[0]), at(120), at(190))
+
+
+def test_an_export_of_a_period_with_gaps_looks_up_no_round_by_its_place(cluster, tmp_path, monkeypatch):
+    """Each such look-up lists all the period's rounds."""
+    monkeypatch.delattr(periods.Stretches, "__getitem__")
+    period = {"start": at(120).isoformat(), "end": at(190).isoformat()}
+    export(cluster.urls[0], out := tmp_path / "rounds.csv", table=TableName.rounds, **period)
+    rows = out.read_text("utf-8-sig").splitlines()[1:]
+    assert [int(row.partition(",")[0]) for row in rows] == [4, 5, 6, 21, 22, 23]
 
 
 def test_a_station_that_cannot_catch_up_ends_no_list_early(cluster, monkeypatch):

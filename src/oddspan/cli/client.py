@@ -181,7 +181,7 @@ def export(
         """The tables that grow with every round begin with its number."""
         for count, item in enumerate(items):
             if not count % _SHOWN_ROWS and name in _OF_ROUNDS and wanted and not (late or fed):
-                show(round_of(item) - wanted[0], wanted[-1] + 1 - wanted[0])
+                show(round_of(item) - wanted.start, wanted.stop - wanted.start)
             yield item
 
     def rows() -> Iterable[tables.Row]:
