@@ -181,6 +181,7 @@ the code of its own time, and [the manual](../README.md#manual) describes today'
 ### Testing and the code's shape
 
 - [The fault simulation](fault-simulation.md)
+- [Chance in the tests, and their time](chance-in-the-tests.md)
 - [Checking the promises from outside](promise-check.md)
 - [The promise check on the new mesh](promise-check-new-mesh.md)
 - [The promise check with revisions](promise-check-revisions.md)
