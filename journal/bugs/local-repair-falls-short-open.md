@@ -29,3 +29,14 @@ The new census and prices drew every schedule anew, so marks moved between seeds
 | The death of most of the gateway's links costs readings | its test's one seed | 0 of 6, so its mark is gone |
 
 The tests of a thin strip's far end and of sensors that lose step pass now. Nothing was done about either cause, so both stay among the known issues.
+
+Later counts, at 296ca4e3 or shortly before:
+
+| fault | how often |
+|---|---|
+| Sensors are still out in the sixth round after their gateway's return | 1 of 13 seeds. There 52 of 600 were out, and 44 six rounds later |
+| The same, on the schedules of a planner that was taken back | 2 of 6. On one, 88 attached sensors were out, and the last came back after 27 rounds |
+| An aggregator's death between two passes costs its whole branch, where calls are rare | 4 of 4 |
+| On a wrong survey, a snapshot lacks one covered sensor after ten minutes | 2 of 8, and 1 of 8 at d575c760 |
+
+The first has a marked test again. The thin strip has none, as one run of its soak seed takes minutes.

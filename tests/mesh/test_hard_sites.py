@@ -93,9 +93,10 @@ def test_a_star_takes_little_more_than_the_one_frame_that_each_sensor_must_send(
 
 
 def test_a_gateways_outage_keeps_its_neighbour_under_a_fifth_of_raw(tmp_path):
-    site = random_site(tmp_path, "strip", 800, gateways=2, rounds=20, degree=14)
+    site = random_site(tmp_path, "strip", 800, gateways=2, rounds=40, degree=14)
     radio = played(site, *power(site, [800], 5, 7, "off")).radio
-    assert share_of_raw(radio[10:]) < 0.2
+    assert share_of_raw(radio[10:20]) < 0.2
+    assert share_of_raw(radio[10:]) < 0.2  # With the mends that give the graft its detours.
 
 
 LATE_CALL = known_issue("on a wrong survey, a late call has no time for the installed trunk's detours")

@@ -37,3 +37,13 @@ def test_a_start_that_a_dead_gateway_never_announced_costs_no_reading_after_its_
     result = played(site, *events, rounds=death + 55)
     assert not any(map(unreached, result.decisions[death + 25 :]))
     assert {firmware[node].held.route.schedule[1] >= 0 for node in range(site.sensors)} == {True}
+
+
+@known_issue("not traced: sensors that are cut off together may lose step together")
+def test_a_mesh_is_whole_in_the_sixth_round_after_its_gateways_return(tmp_path):
+    site = random_site(tmp_path, "strip", SENSORS, rounds=100, degree=12)
+    events = power(site, [site.sensors], 17, 9, "off") + power(site, [site.sensors], 37, 9, "on")
+    last = played(site, *events, rounds=43, seed=10).decisions[-1]
+    assert last.covered > 0.85 * SENSORS
+    with symptom():
+        assert not unreached(last)
