@@ -80,6 +80,7 @@ the code of its own time, and [the manual](../README.md#manual) describes today'
 
 ### The mesh: measured days and predictions
 
+- [Whole days, and where their readings were lost](whole-days.md)
 - [The mesh's scores for 0.3.0](mesh-scores.md)
 - [Whole days, before and after the new trunk, safety net and delivery](planned-days.md)
 - [What the fixes since 0.4.0 cost](cost-of-the-fixes.md)

@@ -1,6 +1,6 @@
 # What bounds the worst-off sensor's life
 
-Charges are µC a round. 8.5 years is 806, and nine is 761. All figures are of seed 5101.
+Charges are µC a round. 8.5 years is 806, and nine is 761. All figures are of seed 5101, but for [the whole days](#whole-days-term-by-term) at the end.
 *On paper* is a day of the real planner, dispatch and mends with a recorded census, whose loads are then reckoned with the site's true losses. Two draws differ by about 10 at the 20 worst, and 25 at the worst.
 
 ## The problem
@@ -98,3 +98,48 @@ A schedule is 97 kB, and costs `field`'s ring 185,000 µC. Eight a day are 14% o
 | Helpers named by their places in the list of neighbours | 17 bits of 128, or 13 µC at the ring. Both ends must then agree on that list through revisions and takeovers |
 
 From the second day on, stored schedules would save nearly all of the delivery. Longer shifts in an old mesh would save most of it with no new mechanism. Neither can be shown by a run of one day, and neither is built.
+
+## Whole days, term by term
+These are [the checked days](whole-days.md), split by their own meters. The first three columns add up to the mean of the 20 worst. *Any sensor's radio* is that of the median strain gauge, and *duties* is what the 20 worst pay beyond it.
+
+| site and seed | sleep and sample | any sensor's radio | duties | the worst, beyond those | the worst | target | sensors over it |
+|---|---|---|---|---|---|---|---|
+| Ideal frames, on `traffic` | 100 | 48 | About 250 | 0 | About 400 | | |
+| `traffic` 5101 | 109 | 262 | 472 | 63 | 907 | 806 | 18 |
+| 5102 | 109 | 261 | 450 | 60 | 881 | | 12 |
+| 5103 | 109 | 272 | 438 | 75 | 895 | | 16 |
+| 8101 | 119 | 266 | 480 | 240 | 1,106 | | 18 |
+| 8102 | 109 | 264 | 489 | 99 | 962 | | 23 |
+| 8103 | 147 | 259 | 396 | 67 | 869 | | 7 |
+| `restless` 5101 | 119 | 270 | 572 | 53 | 1,014 | 978 | 5 |
+| 8101 | 119 | 277 | 619 | 251 | 1,265 | | 14 |
+| `field` 5101 | 138 | 302 | 256 | 188 | 884 | 761 | 6 |
+| 8101 | 138 | 302 | 253 | 732 | 1,424 | | 2 |
+| `steady` 8101 | 100 | 286 | 202 | 36 | 625 | 527 | 66 |
+| `steel-fades` 5101 | 100 | 397 | 803 | 120 | 1,420 | 1,370 | 1 |
+| 8101 | 119 | 393 | 860 | 383 | 1,755 | | 7 |
+| `hot` 5101 | 109 | 259 | 648 | 97 | 1,114 | 1,370 | 0 |
+| 8101 | 100 | 258 | 685 | 155 | 1,197 | | 0 |
+| `rough` 5101 | 109 | 402 | 914 | 245 | 1,670 | 1,712 | 0 |
+| 8101 | 109 | 399 | 975 | 198 | 1,681 | | 0 |
+| `shallow` 5101 | 109 | 270 | 389 | 67 | 836 | 856 | 0 |
+| 8101 | 109 | 270 | 410 | 52 | 841 | | 0 |
+
+No ledger was taken of these days. The shares within a term are from ledgers of some hundred rounds at 2c98d2ff.
+
+| term | over the roofline | what bounds it |
+|---|---|---|
+| Any sensor's radio | About 215 on a calm site, and 350 under fades | Most is idle listening: 50 in the fallback, or 176 under fades, 22 in the downlink, and up to 110 in the backups. The fallback's two sweeps [already lose](whole-days.md#dozens-at-a-time-a-large-branch-of-a-cluster-misses-its-seat) most of what keeps coverage under 0.9999, so on `traffic` the two targets pull against each other |
+| Duties on `traffic` | About 200 | [The table above](#term-by-term). The linear program with today's exchanges, and with neither faults nor routes, gives 590 in all. The rest is new routes, the fallback's loads, mends and rain |
+| Duties on `restless` | 110 to 140 more | Links change within a shift, so the hubs pay for retries, backups and waiting |
+| Duties under fades | About 350 more | In a shift, the 20 worst paid 530 for the backups, 400 for the fallback, 330 for detours and 210 for waiting. [Three redesigns](trunk-waiting.md) lost branches for small gains |
+| The worst, beyond the 20 worst | 50 to 730 | One sensor decides the life, and this term differs most between seeds. Without it, both days of `field` and one of `restless` would meet their targets, `steel-fades` would within 2 µC, and `traffic` would last 7.9 to 8.5 years |
+
+**`steady` has got worse,** from 13.2 years at 0.4.1, on another seed, to 11.0. None of its 20 worst is a neighbour of the gateway, and those six pay 512 to 568. An ordinary sensor of vibration pays 499 there, and 13 years allow 527.
+So the target leaves almost nothing for duties. The planner lets the worst-off spend at least 75 more than the median, and one shift on the trunk adds over 100 to a day. I did not trace which change cost the two years.
+
+**The lone worst sensors are not explained.** On `field` 8101 a neighbour of the gateway paid 1,424 where the next paid 794, and on `traffic` 8101 a hub paid 1,106 where the next paid 951. Both had rebooted, as had the worst sensor on 12 days of 15, so I suspected that a reboot leaves something dear behind.
+Both were back within a round or two. I then rebooted 19 hard-working sensors of a site of 1,200, and the gateway's neighbours of a small `field` twelve times. A reboot cost 10,000 to 55,000 µC once, which is 4 to 19 over a day, and nothing lasted.
+The sites also reboot the sensors near the gateway up to 61 times as often, which may be all of the coincidence.
+
+One suspect is left. A relay that has been mended out of the trunk while it was off pays 7,500 µC a round, awaiting reports and calls, until its mend arrives. That took up to six rounds in these trials. The excess on `field` would be 250 such rounds. I did not replay that day.
