@@ -270,3 +270,18 @@ So did about 100 fresh seeds before the rules, so runs of this length do not sho
 ### The release's run
 Of the first 1,373 seeds from 800000, from 810000 with `--scaled` and from 820000 with `--bridges`, which played 73,000 rounds, three failed: 800079, 810270 and 810620.
 So the bar of 100,000 rounds that all end whole is missed. None is traced. The first two are a known issue's test.
+
+### The runs before 0.5.0
+The bar of 100,000 faulted rounds is missed again, for want of CPU. A *faulted* round here is one of a seed's stormy rounds, where it draws any faults. The saved rounds include those of the recovery, of the seeds that passed.
+
+| commit | options | seeds | faulted rounds | saved rounds | wrong, or crashed | not whole | rounds to recover: median / most | CPU, s |
+|---|---|---|---|---|---|---|---|---|
+| d575c760 | none | 192, of 11000000 to 11000220 | 8,260 | 9,953 | 0 | 1 | 1 / 17 | 4,137 |
+| d575c760 | `--bridges` | 11500000 to 11500019 | 929 | 1,098 | 0 | 0 | 2 / 17 | 1,179 |
+| 76aff117 | none | 103, between 12000000 and 12300003 | 4,768 | 5,623 | 0 | 0 | 1 / 14 | 1,980 |
+| 76aff117 | `--bridges` | 12500000 to 12500007 | 437 | 507 | 0 | 0 | 1 / 12 | 585 |
+
+The processes shared out the seeds and went at different speeds, so the ranges have holes. The four seeds that were under way when the second pair was stopped are not counted, which favours the quick ones a little.
+The one failure was [a relay that lost the clock](bugs/forgotten-relay-lost-the-clock.md). Only the second pair checked that [no name is given twice](names-of-lives.md). A rule for even links was taken out of the planner after 76aff117.
+
+A profile of one seed gave half of the time to the mesh, a fifth to the conductors and a sixth to the replicas. So no one change would make the run much cheaper.
