@@ -13,6 +13,10 @@ the firmware once had, and a rehearsal with them says nothing of its tail. A kil
 
 [Five meshes to a core lagged](thousand-meshes.md), so the smallest cluster for the first two has 42 machines of 8 cores and 3 of 2. The third needs five machines of one core.
 
+The second run asks the same of the final firmware and log, on a cluster of the same size. It adds one question:
+
+4. Where do stations of two cores break? The same 1,000 meshes are joined by 9,000 model gateways on five more machines, which makes the most that a site may have.
+
 ## The first table
 
 This is 2c98d2ff. Times are seconds from the round's start. Each figure is the median over the rounds of one run.
