@@ -2,7 +2,7 @@
 
     python -m benchmarks.timing.commands FOLDER [--sizes small large] [--scenes sites live ...] [--prepare]
 
-The long logs are made once, and kept in FOLDER. The large ones need 12 GB and about 20 minutes. A command's
+The long logs are made once, and kept in FOLDER. The large ones need 6 GB and about 15 minutes. A command's
 figures are its wall time and its CPU time. A route's are its first request and the median of five more.
 """
 
@@ -15,7 +15,7 @@ import subprocess
 import sys
 import time
 from collections import defaultdict
-from datetime import timedelta
+from datetime import datetime, timedelta
 from pathlib import Path
 from statistics import median
 from tempfile import TemporaryDirectory
@@ -39,6 +39,7 @@ PATIENCE_S = 3600
 REPEATS = 5
 FAILED = "failed"
 LOGGER_COLUMNS = 200
+LOGGER_START = datetime(2020, 1, 1)
 PAST_ROUTES = """status site intervals layout absences period timeline rounds rounds/{round}
     rounds/{round}/view values outlines late late/values late/rounds fed fed/values pending pending/alarms
     alarms events exceedances sensor?name={sensor} sensor/values?name={sensor} sensor/trend?name={sensor}
@@ -58,7 +59,7 @@ class Size(NamedTuple):
     """These two are always of 6,000 sensors."""
 
 
-SIZES = {"small": Size(200, 120, 1000, 1, 31), "large": Size(6000, 2880, 100_000, 365, 7305)}
+SIZES = {"small": Size(200, 120, 1000, 1, 31), "large": Size(6000, 2880, 100_000, 31, 7305)}
 
 
 class Stopwatch:
@@ -106,7 +107,7 @@ def write_logger_file(path, names, records):
     with path.open("w") as out:
         print(head, *(",".join(f'"{cell}"' for cell in row) for row in columns), sep="\n", file=out)
         for number, row in enumerate(values.tolist()):
-            print(f'"{START + timedelta(seconds=30 * number):%F %T}"', number, *row, sep=",", file=out)
+            print(f'"{LOGGER_START + timedelta(seconds=30 * number):%F %T}"', number, *row, sep=",", file=out)
 
 
 def sites(watch, size, _):
