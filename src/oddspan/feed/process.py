@@ -12,6 +12,7 @@ only delays them. See journal/feed.md.
 """
 
 import asyncio
+import gc
 import logging
 import sqlite3
 import time
@@ -54,6 +55,8 @@ ALONE_S: Final = 10.0
 """It says so once it has been without a station for so long."""
 STEP_S: Final = 60.0
 """A clock that gains or loses so much at once has been set."""
+_COLLECT_OBJECTS: Final = 700
+"""Python's own, which the command raises for its imports. A feed runs for months, and has large buffers."""
 
 
 def _uptime() -> tuple[str, float]:
@@ -296,6 +299,7 @@ def run_feed(cluster: Cluster, folder: Path, options: FeedOptions) -> None:
                 cure = "move that folder away, and the feed judges what its sources have and the log lacks"
                 raise UserError(f"{folder / FILE} is damaged ({error}); {cure}") from None
 
+    gc.set_threshold(_COLLECT_OBJECTS)
     with exclusive(folder):
         run_process("feed", main)
 
