@@ -1,6 +1,6 @@
 # Commands that grew with the log
 
-All figures are single runs on a 32-core virtual EPYC at loads of 40 to 65, which inflate CPU times.
+But for the last section's, all figures are single runs on a 32-core virtual EPYC at loads of 40 to 65, which inflate CPU times.
 
 ## `report` on one day
 
@@ -101,3 +101,33 @@ A later attempt kept one reader, and made its steps free where they have nothing
 | Any later run | 5.6 |
 
 That still misses 15. Four of those seconds are the kernel's, and no line of the reader takes over one.
+
+## Every command, timed
+
+`benchmarks.timing.commands` made the tables in [the measurements](../docs/measurements.md#commands-and-routes). Two causes were common to many commands.
+
+| cause | how it was seen | change |
+|---|---|---|
+| The cycle collector ran hundreds of times during the imports, and several times more as Python ended | Without it, an export of one sensor took 0.7 to 0.9 CPU-seconds against 1.0 to 1.5, on a busy machine | It waits for 50,000 objects, and runs once at the end. That once closes what is left open. A feed goes back to Python's own threshold |
+| An export matched each text cell against the pattern of what spreadsheets convert | A third of a profile of `--table values` | The last 65,536 texts are remembered |
+
+The higher threshold by itself gained nothing that could be seen, and neither did 200,000 over 50,000. So most of the gain is at the end.
+Old and new then ran three times in turn on an idle machine, with both changes. The new had more work beside it. These are wall seconds.
+
+| | before | after |
+|---|---|---|
+| `--version` | 0.20, 0.28, 0.27 | 0.14, 0.19, 0.20 |
+| One sensor's 20 years, from a folder | 1.51, 1.67, 1.91 | 1.42, 1.34, 1.25 |
+| The same from a URL | 1.38, 1.48, 1.75 | 1.51, 1.41, 1.34 |
+| A day's `values` | 4.40, 5.35, 6.70 | 2.68, 2.89, 2.57 |
+| A day's `flags` | 2.22, 2.27, 3.00 | 2.00, 1.66, 1.60 |
+| `check` on `traffic` | 22.7, 23.8, 31.3 | 21.4, 23.5, 22.8 |
+
+`check` is under its 30 s with or without them. Its earlier 31 to 40 CPU-seconds were most likely the busy machine's.
+
+What stands in the way:
+
+- **One sensor's export misses 1 s.** The station's own answer takes 0.35 s. Importing Typer, NumPy and Polars takes about 0.4 s, and oddspan's own modules 0.25.
+- **A year's export takes minutes,** as each round is decoded, turned into JSON, read back and written row by row. It now shows how far it is.
+- **Judging a year's rounds anew took 20 minutes** on a busy machine, with a flat profile. So the benchmark's long log has a month. Two tries to time the routes on a long log ran out of time while it was being made,
+  one with a year and one with that month. Only the day has been played to its end.

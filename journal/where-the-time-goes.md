@@ -135,7 +135,7 @@ and 9.3 to 9.4 without. Those runs should have timed the clients too, but the cl
 | 0.25 | 620 | 0.3 | 9.1 and 13.8 s | 14.9 s |
 | 0.05 | 12,800 | 0.9 | 9.8 and 20.5 s | `incomplete`, after 10.7 CPU-seconds of the station's |
 
-## What stands in the way
+## What stood in the way after the first run
 
 - **The timetable.** A radio sleeps through 99% of the time before the verdict, because each phase has room for its retries whether or not they come. Closing up would mean listening, and charge matters more than seconds.
 - **One missing sensor costs a bridge 6 s,** in half of all rounds. Not waiting would have left readings out of the 12 rounds in 120 in which the fallback brought some.
@@ -144,4 +144,76 @@ and 9.3 to 9.4 without. Those runs should have timed the clients too, but the cl
   took all 40 new plans that they were sent. The stations' records now hold each Answer's plan, so the next run will tell.
 - **Simulated hosts need two meshes a core or fewer in a census.** With three, the leader gave up on 252 of them at 21.2 s, and the last would have come by 24.5. It keeps that time for a pass. Real gateways do not lag so.
 
-The run of 1,000 meshes has not been repeated since these changes, nor since the firmware's changes after 2c98d2ff.
+## Why two or three meshes had an older plan
+
+A mesh that had been late in the first run was played alone, with a new plan in every round and a trace of each final call. One round showed it.
+
+| found | cause | change | by itself |
+|---|---|---|---|
+| Three of the four slow rounds: a mesh answered an older plan | A gateway holds a plan back if twice its last report's lateness would not fit the round. A report that comes by the fallback is always 7 s late, though the trunk is quick. Alone that costs nothing, as the station follows the mesh. In a fleet the others take the plan, and the station must ask this mesh again | Among more than 50 gateways, none holds a plan back | In the second run all 990 meshes held the same plan in every round from 6 on, through four changes |
+| The fourth: a deputy's first round took 16.9 s | Its own mesh was in at 13.3 s. It told of branches only once it lacked next to nobody, and its adopted mesh never came | It tells whenever a sixtieth of its sensors have come | 14.0 s for that round, on another seed. In the test, 14.4 s against 18.0 |
+
+The first guess had been a rebooted relay. None of those meshes had one in that round. To leave the fallback's reports out of the lateness would be the plainer rule. It was not built, as it changes what a lone
+mesh does in fades, which needs days on rough sites to judge. Sites with 50 gateways or fewer play as before.
+
+## The second table
+
+This is the final firmware, at "Kill the leader only once the snapshot's command has its confirmation", on seed 7401. The cluster took 192 core-hours for all three tests. The figures are medians over rounds 6 to 27.
+Ten hosts were killed in round 7 and the leader in round 11, and all stations lost power just after round 22's verdict. The table of one bridge was not made again.
+
+| phase | of | 50% | 90% | last | last in the worst round |
+|---|---|---|---|---|---|
+| A gateway's first Answer, by the radio's clock | 990 | 7.99 | 8.25 | 11.36 | 11.45 |
+| Its host sends that | 990 | 8.14 | 9.14 | 11.46 | 17.63 |
+| The leader has read it | 990 | 8.30 | 9.29 | 11.62 | 17.44 |
+| The leader has the Answer that counts | 990 | 8.30 | 9.32 | 13.17 | 21.43 |
+| It stops waiting | 1 | | | 13.66 | 21.43 |
+| It has decided | 1 | | | 13.82 | 23.26 |
+| A station has saved the round | 2 or 3 | 13.86 | 13.87 | 13.87 | 23.35 |
+| **A station's client has it** | 2 or 3 | **13.91** | 13.93 | 13.94 | **23.46** |
+| A host has its Finish | 990 | 13.95 | 13.97 | 13.98 | 23.47 |
+
+| until 90% of the Answers are in | computing | sending | disk | queued for a core | waiting | for |
+|---|---|---|---|---|---|---|
+| A host | 15.3% | 0.6% | 0.7% | 17.5% | 65.9% | The radio's clock, and its neighbours |
+| The leader | 8.8% | 2.9% | 0.00% | 2.3% | 86.1% | Answers |
+| Another station | 7.7% | 2.9% | 0.00% | 2.4% | 86.9% | Answers |
+
+The limit is still 8.1 s, so the run took 1.7 times that. Its long tail is 4.6 s.
+
+| why the last were last | rounds | served |
+|---|---|---|
+| A late branch, or a slow standing pass | 16 of the 22 | 10.6 to 14.1 |
+| A second query, for 14, 990 and 24 meshes | 12, 18, 26 | 22.2, 23.4 and 20.2 |
+| Slower machines, which lagged by up to 5.5, 7.2 and 9.6 s. In round 20 each gateway planned its first measured schedule, at 5.8 CPU-seconds a mesh in place of 2 | 13, 21, 25 | 14.4, 15.1 and 17.6 |
+| Busy hosts. A census now costs a mesh 7.2 CPU-seconds a round, against 5.5 in the first run, so the usual host lagged by 11 to 15 s | 0 to 5 | 21.6 to 26.3 |
+
+**So not every warm round is saved within 15 s: five of 22 were not,** or six of 23 if round 5 counts, as it did in the first run. Both causes of the first run have gone, and the share is about the same.
+No verdict was wrong or late. **Rounds 0, 2 and 3 were `incomplete`, which none had been in the first run.** Rounds 2 to 4 lacked up to a quarter of the meshes. Whether hosts that keep time would have
+decided them all was not tried. Three meshes to a core were chosen to match the first run, and that was too many for the first rounds.
+
+### Power losses, again
+
+`benchmarks.power_loss` ran for 16 minutes beside it. The stations started 75 times, and the membership changed 29 times, with one station replaced. A station froze 8 times just before writing a change, and 9 times just after.
+**Nothing was lost:** each of the three last members held all 1,842 rounds that had been served and all 11,477 confirmed actions, and no round had two forms.
+
+### Ten thousand gateways
+
+The same hosts and stations then ran 16 rounds with 9,000 models beside them, on seed 7402. No site may have more. The stations kept up, but no longer mostly wait.
+
+| over all 16 rounds | computing | sending | queued for a core | waiting |
+|---|---|---|---|---|
+| The leader, until 90% of the Answers are in | 39% | 19% | 27% | 14% |
+| The leader, from there until the round is served | 72% | 8% | 28% | 0% |
+| Another station, until 90% | 32% | 17% | 25% | 27% |
+
+A process has several threads, so a row can pass 100%. Rounds 7 to 15 were served after 14.5 to 17.7 s, but for one with a second query, at 25.8. No verdict was wrong or late. The pair changed once though no station had failed, in round 9, just after 100 hosts had died.
+**What broke is the cold start.** Rounds 0 to 5 were `incomplete`. The models still answered the first plan in rounds 1 to 4, while the simulated meshes had a later one and lagged by up to 34 s, so rounds 2 to 4 left all of those out.
+Why the models' plan did not change was not traced.
+
+## What stands in the way now
+
+- **A second query ends after 20 s,** as no pass begins before 16.6 s. Three of 22 rounds needed one, against none of 16 in the first run. The station changed its plan after two of them, which points at plans that wear out.
+  Wider margins would cost every relay bytes in every round, and a trunk that can be called sooner would cost it listening. Charge matters more than these seconds.
+- **A late branch holds the usual verdict until 13 s.** Among 1,000 meshes nearly every round has one. Not to wait would leave a thousand or more sensors out of most rounds.
+- **The simulator is too slow for three meshes to a core** in a census and while the gateways plan. Real gateways each have their own processor.
