@@ -104,6 +104,9 @@ Those runs came before the last change to revisions. They are too few to show 99
 Seeds 3000 to 3019 added 8,583 medians on a later mesh, none wrong and none late. With the 11,950 that had been checked before, that bounds the late ones at 1.5 in 10,000, with 95% confidence. The promise needs 30,000.
 In seed 3002 a sensor that was off through a change of resolution had one more `revised` gap than the trial expects, as it [was slow to find the clock](bugs/long-absent-sensor-met-no-train.md).
 
+Seeds 48000 to 48052 added 22,365 medians on d575c760. None was wrong or late, and none took over 24 hours. That makes 42,898 on three firmwares, which bounds the late ones at 0.7 in 10,000,
+if they are taken as independent. They are not quite, as one fault can delay all medians of a small mesh.
+
 Two faults came from elsewhere. A host in lockstep names no revision, so the station refused the medians of any run with one. And the simulation of real gateways wrote real files into the working directory.
 
 ## What stayed
