@@ -37,6 +37,7 @@ Later counts, at 296ca4e3 or shortly before:
 | Sensors are still out in the sixth round after their gateway's return | 1 of 13 seeds. There 52 of 600 were out, and 44 six rounds later |
 | The same, on the schedules of a planner that was taken back | 2 of 6. On one, 88 attached sensors were out, and the last came back after 27 rounds |
 | An aggregator's death between two passes costs its whole branch, where calls are rare | 4 of 4 |
+| The death of most of the gateway's links costs readings | 4 of 11. Of six of those seeds, three fail, and two without the distrust of unused links. The third is the test's own, which loses one reading, so its mark is back |
 | On a wrong survey, a snapshot lacks one covered sensor after ten minutes | 2 of 8, and 1 of 8 at d575c760 |
 
 The first has a marked test again. The thin strip has none, as one run of its soak seed takes minutes.
