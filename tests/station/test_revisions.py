@@ -1,6 +1,7 @@
 """Revisions in the replicated log."""
 
 import time
+from itertools import chain, repeat
 from types import SimpleNamespace
 
 import pytest
@@ -91,6 +92,24 @@ def test_a_station_with_an_edited_folder_goes_by_the_log_and_says_so(site):
     future = each["a"].propose(files, 0, "")
     assert stations.run_until(lambda: future.done() and stations.settled(), 30)
     assert edited.tend(0).site.channels[0].threshold_steps == 9 and edited.warning is None
+
+
+@pytest.mark.parametrize("looks", range(1, 4))
+def test_a_station_whose_log_arrives_while_it_looks_takes_its_revised_folder_for_no_other_site(site, looks):
+    stations, _ = started(site)
+    real = stations.machines["c"].replica_node
+    empty = replace(real.status, notes=0, serving=False)
+    statuses = chain([empty] * looks, repeat(real.status))
+
+    class Arriving:
+        reader, status = real.reader, property(lambda _: next(statuses))
+
+    with_threshold(site, 9)
+    folder = load_site(site.folder.parent / "9", need_readings=False)
+    assert folder.fingerprint != site.fingerprint
+    revisions = Revisions(Arriving(), folder)
+    *_, history = (revisions.tend(0) for _ in range(looks + 1))
+    assert history.site.channels[0].threshold_steps == 40
 
 
 def test_saved_rounds_never_go_back_to_an_earlier_revision(site):

@@ -51,8 +51,11 @@ class Revisions:
 
     def history(self) -> History:
         """With the revision of every round that this station has saved or holds. Raises StoreError."""
+        return self._read(self._node.status.notes)
+
+    def _read(self, notes: int) -> History:
         with self._lock:
-            if (notes := self._node.status.notes) > self._notes:
+            if notes > self._notes:
                 for revision in read_revisions(self._node.reader, self.saved):
                     known = self.known
                     self.known = known.then(revision) if self.saved else History.begin(known.local, revision)
@@ -101,12 +104,13 @@ class Revisions:
         Due are revision 0, the folder as revision `folder_as`, and each of its `revisions/` before round
         `horizon`. Every station proposes them, and the log keeps one. Raises UserError for a wrong folder.
         """
+        status = self._node.status  # Only once: a later one may serve with notes that have not been read.
         try:
-            history, self.behind = self.history(), False
+            history, self.behind = self._read(status.notes), False
         except StoreError:
             history, self.behind = self.known, True
         else:
-            if self._node.status.serving and not (self._own and not self._own.done()):
+            if status.serving and not (self._own and not self._own.done()):
                 revision = self._next(history, horizon, folder_as)
                 self._own = self._save(revision) if revision else None
         if self.saved <= (folder_as or 0):
