@@ -48,6 +48,10 @@ Each ran once, on one machine of 32 cores at a load of 65 to 100, where a proces
 | feed, 9 min, from 1ce651b1 | 12 | d575c760 | 16 | 280 | 1,060 | 1.8 s | 11.2 s | Passed. All 73 rounds of the upgrade were complete, with 10 active alarms, of which 5 acknowledged and 1 shelved |
 | mesh, 9 min, from 1ce651b1 | 22 | d575c760 | 32 | 108 | 816 | 1.6 s | 11.2 s | Passed. The upgrade's rounds lacked only sensors with a new zero |
 | both, 23 min, midnight | 13 | 6cd2905c | 80 | 1,991 | 1,607 | 3.9 s | 36.6 s | Passed |
+| dated, 12 min | 62 | 8f4e5f61 | 49 | 395 | 799 | 3.2 s |  | Passed |
+| feed, 9 min, from 1ce651b1 | 63 | 8f4e5f61 | 11 | 277 | 939 | 1.7 s | 14.8 s | Passed, once a page by 0.4.1 was excused ([below](#where-the-rules-were-wrong)) |
+
+One more, of both sides at 8f4e5f61 with seed 61 and midnight, was **given up** after six minutes, in an [exchange](#where-the-rules-were-wrong).
 
 A run's sensors are few, so it says nothing of the radio or of scale. The block of four hours seldom ends during a run. So the runs marked *midnight* had a library
 preloaded that moved the wall clock of every process, and the live loggers' block and day ended amid the faults.
@@ -58,36 +62,36 @@ These are the sums of those runs, up to the loss of the site.
 
 | promise | cases | broken |
 |---|---|---|
-| Every verdict names its sensors and equals the centralized one | 7,134 |  |
-| Every saved value is true | 712,279 |  |
-| Every record of a logger is judged and served once | 241,988 |  |
-| Every median is true | 80,519 |  |
-| Every block that is due has a median or a founded gap | 83,640 |  |
-| All stations and the copy end alike and verify | 210 |  |
-| What was served never changes | 150,857 |  |
-| Lists and streams are in order without gaps | 36,732 |  |
-| An answer is current or marked as stale | 4,877 |  |
-| No request gets an undocumented error | 74,994 |  |
-| A verdict that reached a disk is saved | 234 |  |
-| Times are true | 19,159 |  |
-| A confirmed action is saved once and a refused one never | 7,052 |  |
-| An action covers only what its operator saw | 627 |  |
-| Of rival revisions one is saved and the other is told | 141 |  |
-| The webhook gets every event in order | 16,589 |  |
-| Alertmanager fires for just the new alarms | 67 |  |
-| Saving resumes within five seconds of losing one station | 46 |  |
-| Damage pages when it begins or grows and not while it is unchanged | 1,120 |  |
-| An alarm can be reset once its sensor has been sound | 1,120 |  |
-| Only a reset ends an alarm about a reading | 997 |  |
-| A shelf or an acknowledgement lasts as long as it should | 377 |  |
-| A limit raises its alarm and is kept as an exceedance | 213 |  |
-| An absence raises an alarm and nothing else does | 1,418 | 199 |
-| Drift rises on its day | 64 |  |
-| New damage is paged within a minute whatever fails | 289 |  |
+| Every verdict names its sensors and equals the centralized one | 7,986 |  |
+| Every saved value is true | 812,819 |  |
+| Every record of a logger is judged and served once | 269,967 |  |
+| Every median is true | 117,733 |  |
+| Every block that is due has a median or a founded gap | 120,640 |  |
+| All stations and the copy end alike and verify | 275 |  |
+| What was served never changes | 179,343 |  |
+| Lists and streams are in order without gaps | 44,615 |  |
+| An answer is current or marked as stale | 6,424 |  |
+| No request gets an undocumented error | 89,593 |  |
+| A verdict that reached a disk is saved | 393 |  |
+| Times are true | 24,350 |  |
+| A confirmed action is saved once and a refused one never | 8,510 |  |
+| An action covers only what its operator saw | 783 |  |
+| Of rival revisions one is saved and the other is told | 171 |  |
+| The webhook gets every event in order | 19,993 |  |
+| Alertmanager fires for just the new alarms | 75 |  |
+| Saving resumes within five seconds of losing one station | 54 |  |
+| Damage pages when it begins or grows and not while it is unchanged | 1,360 |  |
+| An alarm can be reset once its sensor has been sound | 1,360 |  |
+| Only a reset ends an alarm about a reading | 1,241 |  |
+| A shelf or an acknowledgement lasts as long as it should | 447 |  |
+| A limit raises its alarm and is kept as an exceedance | 263 |  |
+| An absence raises an alarm and nothing else does | 1,716 | 199 |
+| Drift rises on its day | 104 |  |
+| New damage is paged within a minute whatever fails | 327 |  |
 
 ## Whether the rules can fail
 
-Each report ends by planting a fault in the record for every rule that has cases. Four bugs were also planted in an installed copy, for a run of two minutes.
+Each report ends by planting a fault in the record for every rule that has cases. One plant fell on a verdict that a lost disk excused, and now falls on all. Four bugs were also planted in an installed copy, for a run of two minutes.
 
 | planted bug | breaches |
 |---|---|
@@ -105,10 +109,13 @@ These changed after a run had failed. Each breach was traced first.
 | the rule had | but |
 |---|---|
 | Taken any rise just after any `unshelved` for a repeat, and matched what an operator saw by its time | The list shows the end of a shelf as the last rise, by its round |
-| Forbidden any page at an unchanged value | 0.4.1 pages when only the distance grows. That is excused only while a station of 0.4.1 leads |
+| Forbidden any page at an unchanged or mended value | 0.4.1 pages when only the distance grows, and at the end of some spells. That is excused only while a station of 0.4.1 leads |
 | Ended a shelf when its alarm cleared | A shared alarm keeps its shelf |
 | Allowed a `restarted` gap only beside a round that lacked the sensor | A host's crash also costs the block of its last rounds, as the manual says |
 | Demanded a mesh's medians after the loss of the site | A mesh does not send again what the lost stations had confirmed. The runbook now says so |
+
+The episode `exchange` expected the stations to recover by themselves. But if one restarts before the change is saved, the two wait for the one that has gone, as [the manual](../docs/replication.md#membership) says of any
+second fault within the minute. That ended one run, before it had anything to judge. `go-on-without` let its stations go on, and the episode and the runbook now give that command.
 
 One rule became stricter. It had asked only whether a sensor was ever paged as absent, and missed its planted fault. It now counts the spells, which found the first fault above.
 

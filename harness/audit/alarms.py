@@ -72,10 +72,9 @@ def damage_pages_when_it_begins_or_grows_and_not_while_it_is_unchanged(era):
     for name in outliers(era):
         due, got = list(due_pages(era, name)), []
         for each in raised[name]:
-            # 0.4.1 also paged when only the distance grew.
-            if not (
-                got and seconds(each["time"]) < era.released_until and abs(each["value"] - got[-1][1]) < 20
-            ):
+            # 0.4.1 also paged when only the distance grew, and at the end of a spell whose value was back.
+            is_old = got and seconds(each["time"]) < era.released_until
+            if not (is_old and min(abs(each["value"] - value) for value in (got[-1][1], 600)) < 20):
                 got.append((instant_of(era, each, name), each["value"]))
         said = f"{name} is due {due}, and paged {got}"
         if era.earlier:  # After a loss, old damage may page once more.

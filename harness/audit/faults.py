@@ -269,6 +269,16 @@ class Faults:
         with self.noted("exchange", [old, new]):
             self._retire(old)
             self._take_in(new)
+            # A restart before the change is saved leaves two stations waiting for the one that has gone.
+            url, words = self.cluster.urls[self.cluster.stations[0]], (old, "--yes")
+            wait(
+                "the exchange",
+                lambda: (
+                    self.cluster.is_whole()
+                    or not self.cluster.oddspan("go-on-without", url, *words, check=False).returncode
+                ),
+                180,
+            )
 
     def shrink_and_grow(self):
         with self.noted("remove", [old := self._anyone()]):

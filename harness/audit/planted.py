@@ -1,6 +1,7 @@
 """Shows that each rule can fail. It alters one thing in a record, and the rule must then find a new breach.
 
 `PLANTS` lists every rule. Each plant gives the dict or list to alter, the key, and what to put there.
+Without a key, that is several entries.
 """
 
 from dataclasses import replace
@@ -51,8 +52,10 @@ def a_record_served_twice(era):
 
 
 def a_verdict_thrown_away(era):
-    lines = (x for x in era.of("pending") if x["items"] and era.items[x["items"][0]]["status"] == "complete")
-    return era.items[next(lines)["items"][0]], "covered", 10**6
+    """All that were pending get better than what is saved, as a lost disk excuses some."""
+    pending = {name for line in era.of("pending") for name in line["items"]}
+    saved = {name for names in served(era).values() for name in names}
+    return era.items, None, {name: era.items[name] | {"covered": 10**6} for name in pending - saved}
 
 
 def a_slow_failover(era):
@@ -170,7 +173,10 @@ def is_found(rule, era):
     except StopIteration:
         return None
     whole = holder.copy()
-    holder[key] = planted
+    if key is None:
+        holder.update(planted)
+    else:
+        holder[key] = planted
     after = breaches(rule, era)
     holder.clear()
     holder.extend(whole) if isinstance(holder, list) else holder.update(whole)
