@@ -111,7 +111,9 @@ def regraft(
     """Have all its sensors' reports come here from the round `start`. `gateways` are all that it has had."""
     ledger, graph = shifts.ledger, shifts.graph
     before = ledger.current.routes
-    orphans = gather_orphans(graph, shifts.tries, before, gateways, (shifts.author, number))
+    name, used = (shifts.author, number), shifts.numbers_used(number)
+    orphans = gather_orphans(graph, shifts.tries, before, gateways, name, used)
+    shifts.use_numbers(number, orphans.values())
     routes = before | orphans
     routes = {node: route for node, route in routes.items() if node in graph.positions}
     ledger.current.routes = routes

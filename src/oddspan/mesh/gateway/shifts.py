@@ -180,6 +180,8 @@ class GatewayFlash(Struct, array_like=True):
     medians: MedianLedger | None = None
     life: int = 0
     """As in `author`. It is given one at each boot."""
+    numbered: tuple[int, int] = (-1, 0)
+    """The last round after which it has named clusters, and how many numbers those have used."""
 
 
 def _record(shape: tuple[int, ...]) -> np.dtype[np.void]:
@@ -453,7 +455,7 @@ class Shifts:
         if not (self._planning or ledger.coming) and (resurveyed or due):
             self._planning = self._plan(number, missing, traffic)
         try:
-            for _ in range(_PLANNING_STEPS if self._planning and not self._is_named(number) else 0):
+            for _ in range(_PLANNING_STEPS if self._planning and not self.numbers_used(number) else 0):
                 if self._planning:
                     next(self._planning)
         except StopIteration as done:
@@ -480,10 +482,15 @@ class Shifts:
         self.estimates.note_cut(edges := self.cuts.find(number, missing, self.ledger.current.start))
         return bool(edges)
 
-    def _is_named(self, number: int) -> bool:
-        """Whether a graft has named clusters after this round. A schedule's would be taken for those."""
+    def numbers_used(self, number: int) -> int:
+        """By clusters that are named after this round. A gateway can reboot and graft again in it."""
+        round, used = self.ledger.numbered
+        return used if round == number else 0
+
+    def use_numbers(self, number: int, routes: Iterable[Route]) -> None:
         name = self.author, number
-        return any(route.schedule == name for route in self.ledger.current.routes.values())
+        ends = (each.cluster.number + 1 for each in routes if each.cluster and each.schedule == name)
+        self.ledger.numbered = number, max([self.numbers_used(number), *ends])
 
     def _is_dying(self, number: int, missing: dict[int, int]) -> bool:
         lately = sum(number - each < SHIFT_ROUNDS // 3 for each in missing.values())
@@ -655,6 +662,7 @@ class Shifts:
         self.wayless = fallback.outdone(self.graph, self.tries, ledger.fallbacks, draft.fallbacks)
         name, uncounted = (self.author, number), self.estimates.uncounted()
         ledger.coming = Schedule.of(draft, self.graph, config, name, UNDECIDED, uncounted)
+        self.use_numbers(number, ledger.coming.routes.values())
         ledger.fallbacks, ledger.owed, ledger.measured = draft.fallbacks, set(draft.fallbacks), True
 
     def note_receipts(self, receipts: Mapping[int, bytes]) -> None:

@@ -23,13 +23,18 @@ _ABSENT_HOPS: Final = 50
 
 
 def gather_orphans(
-    graph: Graph, tries: Floats, routes: dict[int, Route], gateways: Collection[int], name: ScheduleId
+    graph: Graph,
+    tries: Floats,
+    routes: dict[int, Route],
+    gateways: Collection[int],
+    name: ScheduleId,
+    number: int,
 ) -> dict[int, Route]:
     """The routes that change for children whose gateway is gone. Its own cluster has no aggregator.
 
     They keep their cells, and another node listens in them: this gateway if it can, or else one of
     themselves, which becomes an aggregator. Reports merge only within a schedule, so under the new `name` its
-    reports meet none that counts the same sensor.
+    reports meet none that counts the same sensor. The new clusters are numbered from `number`.
     """
     root, children = graph.addresses[graph.root], defaultdict[int, list[int]](list)
     for node, route in routes.items():
@@ -51,7 +56,6 @@ def gather_orphans(
         return taken
 
     changed, head = dict[int, Route](), root
-    number = sum(bool(route.cluster) and route.schedule == name for route in routes.values())
     while orphans:
         members = takes(head)
         families = sorted({*held[head], *(orphans[node].family for node in members)})
