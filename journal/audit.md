@@ -50,6 +50,7 @@ Each ran once, on one machine of 32 cores at a load of 65 to 100, where a proces
 | both, 23 min, midnight | 13 | 6cd2905c | 80 | 1,991 | 1,607 | 3.9 s | 36.6 s | Passed |
 | dated, 12 min | 62 | 8f4e5f61 | 49 | 395 | 799 | 3.2 s |  | Passed |
 | feed, 9 min, from 1ce651b1 | 63 | 8f4e5f61 | 11 | 277 | 939 | 1.7 s | 14.8 s | Passed, once a page by 0.4.1 was excused ([below](#where-the-rules-were-wrong)) |
+| both, 2 min, chosen episodes | 61 | 8f4e5f61 | 9 | 1,094 | 179 |  | 11.9 s | Passed |
 
 One more, of both sides at 8f4e5f61 with seed 61 and midnight, was **given up** after six minutes, in an [exchange](#where-the-rules-were-wrong).
 
@@ -62,32 +63,32 @@ These are the sums of those runs, up to the loss of the site.
 
 | promise | cases | broken |
 |---|---|---|
-| Every verdict names its sensors and equals the centralized one | 7,986 |  |
-| Every saved value is true | 812,819 |  |
-| Every record of a logger is judged and served once | 269,967 |  |
-| Every median is true | 117,733 |  |
-| Every block that is due has a median or a founded gap | 120,640 |  |
-| All stations and the copy end alike and verify | 275 |  |
-| What was served never changes | 179,343 |  |
-| Lists and streams are in order without gaps | 44,615 |  |
-| An answer is current or marked as stale | 6,424 |  |
-| No request gets an undocumented error | 89,593 |  |
-| A verdict that reached a disk is saved | 393 |  |
-| Times are true | 24,350 |  |
-| A confirmed action is saved once and a refused one never | 8,510 |  |
-| An action covers only what its operator saw | 783 |  |
-| Of rival revisions one is saved and the other is told | 171 |  |
-| The webhook gets every event in order | 19,993 |  |
-| Alertmanager fires for just the new alarms | 75 |  |
+| Every verdict names its sensors and equals the centralized one | 9,084 |  |
+| Every saved value is true | 844,528 |  |
+| Every record of a logger is judged and served once | 285,015 |  |
+| Every median is true | 120,421 |  |
+| Every block that is due has a median or a founded gap | 123,320 |  |
+| All stations and the copy end alike and verify | 315 |  |
+| What was served never changes | 182,243 |  |
+| Lists and streams are in order without gaps | 45,293 |  |
+| An answer is current or marked as stale | 6,528 |  |
+| No request gets an undocumented error | 91,086 |  |
+| A verdict that reached a disk is saved | 394 |  |
+| Times are true | 24,666 |  |
+| A confirmed action is saved once and a refused one never | 8,611 |  |
+| An action covers only what its operator saw | 796 |  |
+| Of rival revisions one is saved and the other is told | 174 |  |
+| The webhook gets every event in order | 20,298 |  |
+| Alertmanager fires for just the new alarms | 124 |  |
 | Saving resumes within five seconds of losing one station | 54 |  |
-| Damage pages when it begins or grows and not while it is unchanged | 1,360 |  |
-| An alarm can be reset once its sensor has been sound | 1,360 |  |
-| Only a reset ends an alarm about a reading | 1,241 |  |
-| A shelf or an acknowledgement lasts as long as it should | 447 |  |
-| A limit raises its alarm and is kept as an exceedance | 263 |  |
-| An absence raises an alarm and nothing else does | 1,716 | 199 |
-| Drift rises on its day | 104 |  |
-| New damage is paged within a minute whatever fails | 327 |  |
+| Damage pages when it begins or grows and not while it is unchanged | 1,600 |  |
+| An alarm can be reset once its sensor has been sound | 1,600 |  |
+| Only a reset ends an alarm about a reading | 1,314 |  |
+| A shelf or an acknowledgement lasts as long as it should | 507 |  |
+| A limit raises its alarm and is kept as an exceedance | 290 |  |
+| An absence raises an alarm and nothing else does | 2,023 | 199 |
+| Drift rises on its day | 112 |  |
+| New damage is paged within a minute whatever fails | 379 |  |
 
 ## Whether the rules can fail
 
