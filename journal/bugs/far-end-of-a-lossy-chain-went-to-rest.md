@@ -19,4 +19,12 @@ Three further seeds lost 47, 64 and 94. That is 0.8% over all six. With [the qui
 **Still open.** Sound hops are still mended. With no mends of the trunk at all, the first three seeds lose 157 readings in place of 432.
 And new routes take over half an hour to reach all of the chain, as a parcel has few chances in a round on each hop. The other two tests in `tests/mesh/firmware/test_lossy_chain.py` are expected to fail.
 
+A chain of 100 sensors still decays on some seeds. `test_a_lossy_chain_does_not_decay` asks for 90% of the readings in rounds 100 to 169.
+Its seeds, 0 and 1, both pass now, so it has no mark. Nothing was done about the cause, and seed 3 still shows it.
+
+| share of readings | seed 0 | seed 1 | seed 2 | seed 3 |
+|---|---|---|---|---|
+| At d575c760 | 0.963 | 0.848 | 0.977 | 0.863 |
+| With the firmware of 296ca4e3 | 0.958 | 0.915 | 0.935 | 0.844 |
+
 **What failed.** Three times as many detours lost as many readings. A lower power of a hop's risk did not shorten the trunk.

@@ -41,3 +41,17 @@ Later counts, at 296ca4e3 or shortly before:
 | On a wrong survey, a snapshot lacks one covered sensor after ten minutes | 2 of 8, and 1 of 8 at d575c760 |
 
 The first has a marked test again. The thin strip has none, as one run of its soak seed takes minutes.
+
+The changes of the firmware between d575c760 and 296ca4e3 moved marks again. Both commits' firmware played the same fresh seeds, and neither rate has clearly risen.
+The failures were matched to their faults by the sensors that each round lacks, and were not traced.
+
+| fault | seeds | failing at d575c760 | failing after those changes |
+|---|---|---|---|
+| Fades on a wrong survey lose a branch | the test's, 0 to 11 | 4 | 0, 4, 8 |
+| | fresh, 12 to 23 | 12, 16, 21, 22, 23 | 14, 21, 22, 23 |
+| | all | 6 of 24 | 7 of 24 |
+| A late call on a wrong survey loses a branch | the test's, 0 to 39 | 6, 11, 23, 29, 30, 39 | the same, and 36 |
+| | fresh, 40 to 47 | 47 | 47 |
+| | all | 7 of 48 | 8 of 48 |
+
+The worst of these seeds under fades covers 0.939, where the worst covered 0.953. Seed 36 of the late call loses 142 of 798 sensors for one round.

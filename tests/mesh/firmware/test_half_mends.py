@@ -4,7 +4,6 @@ from unittest.mock import patch
 
 import pytest
 
-from harness.known import cases, known_issue, symptom
 from harness.mesh.trunks import SENSORS, cut, installed, long_strip, no_new_schedule, schedule_of
 from harness.scenes import played
 from harness.sites import random_site
@@ -69,15 +68,11 @@ def test_a_hop_keeps_its_detours_until_its_sender_has_been_moved(tmp_path, firmw
     assert any(way.nodes[-1] == child for way in firmware[parent].held.route.detours)
 
 
-@pytest.mark.parametrize(
-    "seed", cases([0, 1], known_issue("its mends take longer to arrive than its hops take to seem broken"), 1)
-)
+@pytest.mark.parametrize("seed", [0, 1])
 def test_a_lossy_chain_does_not_decay(tmp_path, seed):
     """Its downlink is far slower than its hops seem to break."""
     decisions = played(
         random_site(tmp_path, "chain", 100, degree=4, loss=0.4, rounds=300), rounds=170, seed=seed
     ).decisions
     covered = sum(each.covered for each in decisions[100:])
-    assert covered > 0.75 * 100 * 70  # The open fault costs less. One that has been mended left 28%.
-    with symptom():
-        assert covered > 0.9 * 100 * 70
+    assert covered > 0.9 * 100 * 70
