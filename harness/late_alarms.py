@@ -271,16 +271,26 @@ class LateAlarms:
                         yield f"S{sensor} went much further beyond a limit by tick {tick}, unpaged"
 
     def _awaits_an_operator_for(self, sensor, tick, last):
-        """Whether that very value of it came, and then a graver page, since an operator last acted."""
-        values, deeds = self.records.rows[:, sensor], self.watch.deeds
+        """Whether that very value of it came, and then a graver page, since the last act before this record.
+
+        A value that was still waiting for its page at that act counts too.
+        """
+        values, deeds, rounds = self.records.rows[:, sensor], self.watch.deeds, self.watch.rounds
         acts = (e.step for e in deeds if e.alarm.startswith("limit") and e.change != "unshelved")
-        acted = max((step for step in acts if step <= last), default=-1)
-        arrivals = (self.came[each, sensor][0] for each in np.flatnonzero(values == values[tick]))
-        since = min((step for step in arrivals if step > acted), default=np.inf)
+        acted = max((step for step in acts if step < min(self.came[tick, sensor][0], last + 1)), default=-1)
+        arrivals = [self.came[each, sensor][0] for each in np.flatnonzero(values == values[tick])]
+        rises = list(self.watch.rises("limit", sensor))
+
+        def has_waited(arrival, page):
+            is_next = not any(arrival <= step < page for step, _ in rises)
+            return is_next and rounds[page] - rounds[arrival] <= self.delays.off_rounds
+
         return any(
             event.rise.excursion.sample.value >= values[tick] > HIGH and not event.alarm.shelf
-            for step, event in self.watch.rises("limit", sensor)
-            if since <= step <= last
+            for step, event in rises
+            if acted < step <= last
+            and event.rise.excursion.sample
+            and any(each <= step and (each > acted or has_waited(each, step)) for each in arrivals)
         )
 
     def _resets(self, sensor):

@@ -73,3 +73,10 @@ It makes no revision and no second record. For growth beyond a limit it takes an
 The promise check cannot see between which rounds a late verdict was saved. For a sensor that one touches, it demands an alarm of every kind for each spell, a run of listings for each rise,
 a limit's timing by the rounds alone, the first rise for a doubled distance, and `off_rounds` sound rounds before a shared alarm ends. It still takes from the events each later rise, growth by value or across a revision,
 when such an alarm can be reset, an end that comes too late, and the end of a shared alarm that a late verdict raised.
+
+## A value that waited through an acknowledgement
+
+Seed 49002908, crowded and swinging, was reported as an overshoot without a page. The checker was wrong. The value came, and waited for `off_rounds`. An operator acknowledged the alarm meanwhile,
+and it then paged, showing a graver sensor. The same value came twice more before the next acknowledgement, and rightly paged nobody.
+The checker now goes by the last act before the record, and counts a value that was still waiting at that act, if the very next page came within `off_rounds`.
+With the growth of late verdicts switched off, the old and the new check each found it on 2 of 143 seeds. Neither found, on 225, an acknowledgement that forgets no shown value. So this check is weak either way.

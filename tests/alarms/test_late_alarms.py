@@ -377,6 +377,10 @@ def test_damage_that_swings_between_two_values_rises_in_whatever_order_its_recor
     assert LateAlarms(tmp_path, seed, swinging=True).breaches() == []
 
 
+def test_a_value_that_waited_through_an_acknowledgement_pages_once(tmp_path):
+    assert LateAlarms(tmp_path, 49002908, crowded=True, swinging=True).breaches() == []
+
+
 @pytest.mark.parametrize("seed", [730698, 731451])
 def test_growth_after_a_page_that_showed_a_small_distance_rises(tmp_path, seed):
     assert LateAlarms(tmp_path, seed).breaches() == []
