@@ -33,6 +33,8 @@ The same model made the fixes below. No other has reviewed them.
 
 Two things were left as they are, and the manual now says so.
 
+- In the run of seed 77, 53 rounds of 5 s were served up to 0.3 s before their own time. Sound rounds are served about 2.2 s after it, so those times were about 2.5 s late.
+  It began in round 62, during the episode `pair_loses_one`, and came and went until round 175. The hosts seem to have run ahead of the rounds' calendar, but that was not traced. No verdict or value was wrong.
 - A copy that runs on out of reach while a loss is accepted still serves the rounds that were given up, until it is emptied. Its status says so, and its alarms are stale. It may be their only holder.
 - If a pair restarts before it has saved a round without the third station, it waits for that station as for any other. Once, a mesh's rounds stayed pending for 26 s, until the station returned.
 
@@ -51,6 +53,8 @@ Each ran once, on one machine of 32 cores at a load of 65 to 100, where a proces
 | dated, 12 min | 62 | 8f4e5f61 | 49 | 395 | 799 | 3.2 s |  | Passed |
 | feed, 9 min, from 1ce651b1 | 63 | 8f4e5f61 | 11 | 277 | 939 | 1.7 s | 14.8 s | Passed, once a page by 0.4.1 was excused ([below](#where-the-rules-were-wrong)) |
 | both, 2 min, chosen episodes | 61 | 8f4e5f61 | 9 | 1,094 | 179 |  | 11.9 s | Passed |
+| feed, 6 min, from 1ce651b1 | 78 | 3e0ab260 | 12 | 244 | 866 | 2.0 s | 6.7 s | Passed |
+| both, 15 min | 77 | 3e0ab260 | 65 | 1,753 | 1,688 | 3.1 s | 23.2 s | **Failed** one rule of 26: rounds' times lay ahead |
 
 One more, of both sides at 8f4e5f61 with seed 61 and midnight, was **given up** after six minutes, in an [exchange](#where-the-rules-were-wrong).
 

@@ -80,3 +80,8 @@ Seed 49002908, crowded and swinging, was reported as an overshoot without a page
 and it then paged, showing a graver sensor. The same value came twice more before the next acknowledgement, and rightly paged nobody.
 The checker now goes by the last act before the record, and counts a value that was still waiting at that act, if the very next page came within `off_rounds`.
 With the growth of late verdicts switched off, the old and the new check each found it on 2 of 143 seeds. Neither found, on 225, an acknowledgement that forgets no shown value. So this check is weak either way.
+
+## The last seeds
+
+Seeds 48000000 to 48003249 found [one fault](bugs/a-shelf-made-a-sensor-wait-twice.md). After its fix, 5,000 more from 49000000 were played, a quarter each plain, crowded, swinging and both.
+One of them failed, 49002908. There the check was wrong and was widened, so it is weak on a limit's growth under careless operators.

@@ -136,3 +136,29 @@ On a wrong survey, seed 0 now lacks a branch in its sixth round, as seed 14 did 
 ## The rival
 `packed` played `traffic` 8101 and 8102 on the same firmware. It covered .9986 and .9997 from round 0, took 17.5% and 19.2% of raw, and lasted 2.0 and 2.6 years. Its 20 worst paid 2,044 and 1,811 µC.
 So the target of twice its life holds, at 3.0 and 2.7 times. But it lasted 3.4 to 4.6 years at 0.4.1, on other seeds. I did not trace that loss, and against those days the ratio would be about 1.8.
+
+## The same days after the last fixes
+Seeds 8101 to 8103 were played again at f1e6b057, which has this page's two fixes and those for takeovers, deaf seats and long absences. Each cell is one run, before and after.
+That commit also had a rule for even links, which was taken back. It acts on none of these sites, but on `steady`, whose day was therefore stopped.
+
+| site | seed | coverage after the warm-up | years | 20 worst, µC a round | not exact |
+|---|---|---|---|---|---|
+| `traffic` | 8101 | 0.99987, 0.99988 | 6.2, 6.6 | 865, 845 | 0, 0 |
+| `traffic` | 8102 | 0.99985, 0.99984 | 7.1, 6.9 | 862, 840 | 0, 0 |
+| `traffic` | 8103 | 0.99981, 0.99988 | 7.9, 7.8 | 803, 791 | 0, 0 |
+| `restless` | 8101 | 0.99963, 0.99891 | 5.4, 4.8 | 1,014, 1,072 | 0, 1 |
+| `hot` | 8101 | 0.99908, 0.99762 | 5.7, 5.3 | 1,043, 1,065 | 3, 6 |
+| `shallow` | 8101 | 0.99981, 0.99979 | 8.1, 8.3 | 790, 764 | 0, 0 |
+| `field` | 8101 | 0.99995, 0.99957 | 4.8, 6.2 | 693, 661 | 1, 1 |
+| `steel-fades` | 8101 | 0.99986, 0.99923 | 3.9, 4.1 | 1,372, 1,296 | 0, 1 |
+| `rough` | 8101 | 0.99698, 0.99835 | 4.1, 4.1 | 1,483, 1,481 | 4, 1 |
+| `storms` | 8101 | 0.96407, 0.96751 | 3.9, 3.2 | 1,553, 1,561 | 58, 56 |
+| `storms-2` | 8101 | 0.98260, 0.97411 | 2.6, 2.1 | 2,138, 2,409 | 0, 1 |
+
+`traffic` is no worse, and its 20 worst spend 1 to 3% less. `rough` covers more. **But coverage fell on `restless`, `hot`, `field`, `steel-fades` and `storms-2`.** One round without a verdict costs a day 0.00035, so
+such rounds make about half of each whole day's fall, or more. Single runs cannot tell whether the fixes made those rounds more likely, and none was traced. The fixes stay, as each mends a loss that a test shows.
+Whoever goes on should replay those rounds first.
+
+The worst sensor of `field` 8101 and of `traffic` 8101 is the same in both runs, though the luck was drawn anew. So its cost lies in the site, and is no chance event.
+
+On the same three days of `traffic`, 0.4.1 lasted 5.4, 5.3 and 6.5 years, and its 20 worst spent 1,039, 1,078 and 957 µC. So the life has grown by 20 to 30%.

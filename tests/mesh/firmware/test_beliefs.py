@@ -16,6 +16,7 @@ from oddspan.mesh.gateway.deposits import Depositor
 from oddspan.mesh.gateway.shifts import GatewayFlash, Shifts
 from oddspan.mesh.planner.graph import Graph
 from oddspan.mesh.planner.trunk import Traffic
+from oddspan.mesh.routes import SensorCluster
 from oddspan.mesh.timetable import Timetable
 from oddspan.sim.installer import Installer
 from oddspan.station.setup import settings_for
@@ -82,7 +83,9 @@ def test_a_deputys_coming_schedule_voids_the_receipts_for_the_gateways_own(shift
 
 def test_no_schedule_takes_the_name_of_the_clusters_that_a_graft_has_just_made(site, shifts):
     routes, config = shifts.ledger.current.routes, MeshConfigs(site).current
-    routes[7], shifts.ledger.current.graph = replace(routes[7], schedule=(0, 20)), -1
+    routes[7] = replace(routes[7], schedule=(0, 20), cluster=SensorCluster(0, frozenset([7])))
+    shifts.use_numbers(20, [routes[7]])
+    shifts.ledger.current.graph = -1
     for number in 20, 21:
         shifts.work(number, {}, 0, Traffic(), config)
     assert shifts.ledger.coming.name == (0, 21)
