@@ -176,3 +176,16 @@ def test_a_slow_loggers_long_history_leaves_the_other_sensors_short_tracks(tmp_p
         assert [each.event.change for each in found.events(0, 9)] == ["raised", "cleared"]
         tracks = found.memory.panel.fed.tracks["unreached"]
     assert max(len(track.runs) for _, _, track in tracks.awake + tracks.resting) < 300
+
+
+@pytest.mark.parametrize("then", [0, 1], ids=["the earlier revision", "its own"])
+def test_late_verdicts_under_a_revision_that_no_round_has_had_stop_no_alarm(tmp_path, then):
+    """The revision adds a gauge whose held readings stand out. Any late verdict may come next."""
+    log = Log(two_sided(tmp_path))
+    log.save_late(verdict(log.site, True, 10, SOUND))
+    log.edit(sensors=lambda rows: [*rows, rows[1] | {"sensor": "new"}])
+    for tick in range(5):
+        log.save_late(verdict(log.site, True, tick, [*SOUND, 900], in_turn=False))
+    log.save_late(verdict(log.history.sites[then], True, 5, [600] * (9 + then), in_turn=False))
+    log.save_late(verdict(log.site, True, 11, [1600, *SOUND]))
+    assert events(log) == [("raised", "outlier-19-0"), ("raised", "limit-0.1")]

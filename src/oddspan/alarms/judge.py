@@ -153,7 +153,8 @@ class AlarmJudge:
         if verdict := verdict_of(note) if is_verdict(note) else None:
             site = self._history.sites[verdict.revision]
             self._recall_round(verdict, site, log)
-            finding = Finding(self._panel.take_late(verdict, site, self._finder(), note.number, self._site))
+            events = self._panel.take_late(verdict, site, self._finder(), note.number, self._latest_site)
+            finding = Finding(events)
         elif isinstance(content, ClockNote):
             self._schedule.lag_ms = content.lag_ms
             finding = Finding(self._panel.take_time(content.now_ms, note.number))

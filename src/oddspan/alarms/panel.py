@@ -182,7 +182,10 @@ class Panel(Struct, omit_defaults=True):
     def take_late(
         self, decision: Decision, site: Site, find: Find, note: int = 0, latest: Site | None = None
     ) -> list[StoredEvent]:
-        """Its events come after the last round, so other alarms may have the ids that they would take."""
+        """Its events come after the last round, so other alarms may have the ids that they would take.
+
+        No earlier verdict is under a later revision than `latest`, though the rounds may not have reached it.
+        """
         tracker, excused = self.tracker, None
         if decision.fed:
             tracker, schedule = self._fed_tracker(), self.tracker.schedule
@@ -191,10 +194,8 @@ class Panel(Struct, omit_defaults=True):
             excused = schedule.out_of_service_at(decision.time_ms and decision.time_ms - schedule.lag_ms)
         if decision.status == "refused" and not decision.in_turn:
             return []
-        heed, latest = (
-            self._heed(lambda name: name in self.paged or find(name)),
-            latest and under(latest, tracker.revision),
-        )
+        heed = self._heed(lambda name: name in self.paged or find(name))
+        latest = latest if latest and latest.revision > site.revision else site
         step = tracker.take(decision, site, heed, note, latest, excused)
         self.paged |= {str(rise.alarm): rise.alarm.raised for rise in step.raised}
         if not decision.fed:

@@ -109,8 +109,8 @@ class Tracker(Struct, omit_defaults=True):
     ) -> Step:
         """`site` is under the decision's revision. Skipped rounds are unknown.
 
-        A late verdict has a `note`, and the last round's site as `latest`. So has a fed round, which bears
-        the number of the mesh's last. The mesh's tracker has the works, so it is told who is out of service.
+        A late verdict has a `note`, and the `latest` site. So has a fed round, which bears the number of the
+        mesh's last. The mesh's tracker has the works, so it is told who is out of service.
         """
         step, late = Step([], {}, []), note is not None and not decision.in_turn
         site, latest = site.side(decision.fed), (latest or site).side(decision.fed)

@@ -119,7 +119,7 @@ class _Forecast:
         verdict, history, views = self._opened(decision, self._backend.history())
         if verdict.status != "refused" or (verdict.in_turn and not verdict.withheld):
             self._doubt_latches(0, site := history.sites[verdict.revision])
-            latest = (self._loan.history if self._loan else history).sites[self._panel.revision]
+            latest = (self._loan.history if self._loan else history).site
             events = self._panel.take_late(verdict, site, self._panel.alarms.get, latest=latest)
             self.raised += _ahead(events, history, self._backend.history(), views, verdict)
 
