@@ -1,8 +1,20 @@
 """A station whose disk hangs goes on judging, but no gateway obeys it while another conducts."""
 
-import pytest
+from contextlib import closing
 
+import pytest
+from msgspec.structs import replace
+
+from harness.log.stations import Stations
 from harness.log.wired import wired
+from harness.log.workload import exact
+from harness.sites import random_site
+from oddspan.log.messages import Heartbeat
+from oddspan.log.record import Identity
+from oddspan.log.replica import ReplicaReport, Role, State
+from oddspan.net.config import Cluster, Station
+from oddspan.station.replica_thread import HUNG_S, ReplicaThread
+from oddspan.station.unqueued import UnqueuedVerdicts
 
 
 def with_hung_leader(cluster):
@@ -57,3 +69,38 @@ def test_a_lone_station_has_its_verdicts_ready_for_paging_though_its_disk_hangs(
         assert cluster.port_servers[left].unqueued.queue is None
         queued = [*stations.decisions(), *machine.replica_node.pending(0, 99)]
         assert all(each in [(own.round, own.name, own.channels) for own in queued] for each in verdicts)
+
+
+def started_node():
+    (stations := Stations()).run(2)
+    return stations, stations.machines["a"].replica_node
+
+
+def test_the_verdicts_of_both_sides_are_ready_for_paging_while_the_disk_hangs():
+    (_, node), unqueued = started_node(), UnqueuedVerdicts()
+    node.decide(exact(0))
+    node.receipts.offer(replace(exact(0), clock=7, time_ms=1, fed=True, in_turn=True))
+    unqueued.follow(node, True, [])
+    assert (len(unqueued.queue.forecast), len(unqueued.queue.late)) == (1, 1)
+
+
+def test_no_verdict_is_passed_over_when_a_stalled_node_takes_a_step_between_two_looks():
+    (stations, node), unqueued = started_node(), UnqueuedVerdicts()
+    for tick in range(4):
+        stations.decide("a", exact(tick))
+        if tick == 2:
+            stations.run(0.1)
+        unqueued.follow(node, True, [exact(tick)])
+    assert [each.number for each in unqueued.queue.forecast] == [0, 1, 2, 3]
+
+
+@pytest.mark.parametrize(("peer", "is_alone"), [("b", False), ("copy", True)])
+def test_a_station_that_hears_only_a_copy_is_alone(tmp_path, peer, is_alone):
+    site, names = random_site(tmp_path / "site", sensors=10), ("a", "b")
+    cluster = Cluster("", tuple(Station(name, f"{name}:1") for name in names), gateways=1)
+    thread = ReplicaThread(cluster, "a", tmp_path / "a", site)
+    with closing(thread.replica_node):
+        thread._heard_s -= 2 * HUNG_S
+        report = ReplicaReport(State(), Role.RECOVERING, 1, None)
+        thread._receive(peer, Heartbeat(Identity("log", 0, site.fingerprint, names), report, listed=names))
+        assert (thread.alone_s > HUNG_S) == is_alone

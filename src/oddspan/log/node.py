@@ -191,8 +191,8 @@ class ReplicaNode:
         return self._queue.copy()
 
     def unqueued(self) -> Sequence[Decision | Draft]:
-        """The verdicts that await the next step: a mesh's, or else a feed's. For any thread."""
-        return [each for each in self._rounds.copy() if isinstance(each, Decision)] or self.receipts.untaken
+        """The verdicts that await the next step: a mesh's, and then a feed's. For any thread."""
+        return [*(each for each in self._rounds.copy() if isinstance(each, Decision)), *self.receipts.untaken]
 
     def pending(self, first: int, limit: int, queue: Queue | None = None) -> list[Decision]:
         """The first `limit` pending rounds from the forecast number `first` on. For any thread."""

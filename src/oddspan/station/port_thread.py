@@ -4,6 +4,7 @@ import asyncio
 import math
 from collections import deque
 from collections.abc import Callable
+from concurrent.futures import Future
 from contextlib import suppress
 from dataclasses import replace
 from functools import partial
@@ -232,10 +233,15 @@ class PortThread(Worker):
         return partial(self._answer, replies, faults) if replies or faults else None
 
     def _hand_on(self, decisions: list[Decision], status: ReplicaStatus, now_s: float) -> None:
-        port_server, replica_node = self.port_server, self._pair.replica_node
+        port_server, replica_node, handed = self.port_server, self._pair.replica_node, [*decisions]
+
+        def offer(decision: Decision, last_loss: int | None) -> Future[bool]:
+            handed.append(decision)
+            return replica_node.receipts.offer(decision, last_loss)
+
         if port_server.placer.tend(replica_node.submit, status.term, now_s):
             self._pair.wake()
-        if port_server.intake.tend(replica_node.receipts.offer):
+        if port_server.intake.tend(offer):
             self._pair.wake()
         port_server.medians.tend(self._pair.medians.offer)
         while port_server.fetch_dispatcher.unsaved:
@@ -244,7 +250,8 @@ class PortThread(Worker):
         for decision in decisions:
             replica_node.decide(decision)
             self._pair.wake()
-        self.unqueued.follow(replica_node, self._pair.busy_s > LEASE_S or self._is_last_resort(status))
+        is_hung = self._pair.busy_s > LEASE_S or self._is_last_resort(status)
+        self.unqueued.follow(replica_node, is_hung, handed)
 
     def _answer(
         self, replies: list[tuple[int, StationToGateway]], faults: list[tuple[int, str]], endpoint: Endpoint

@@ -4,6 +4,7 @@ While the replica waits for its disk, they lie in its inbox, and are queued once
 without a log cannot tell whose they are, so they are never saved: the log hears only of their pages.
 """
 
+from collections.abc import Iterable
 from concurrent.futures import Future
 
 from oddspan.log.decision import Decision
@@ -18,16 +19,17 @@ class UnqueuedVerdicts:
     def __init__(self) -> None:
         self.queue: Queue | None = None
         """It stands for the replica's, unless it is None. Any thread may read it."""
-        self._taken = 0
 
-    def follow(self, node: ReplicaNode, is_hung: bool) -> None:
+    def follow(self, node: ReplicaNode, is_hung: bool, handed: Iterable[Decision]) -> None:
+        """`handed` are those that the node has got since the last call. A step may have taken them since."""
         if not is_hung:
-            self.queue, self._taken = None, 0
+            self.queue = None
             return
-        self.queue, waiting = self.queue or node.copy_of_queue(), node.unqueued()
-        for each in waiting[self._taken :]:
-            self.queue.add(each if isinstance(each, Draft) else draft_of(each))
-        self._taken = len(waiting)
+        waiting = () if self.queue else node.unqueued()  # Read first, as a step moves them to the queue.
+        queue = self.queue or node.copy_of_queue()
+        for each in *waiting, *handed:
+            queue.add(each if isinstance(each, Draft) else draft_of(each))
+        self.queue = queue
 
     def keep(self, decision: Decision, last_loss: int | None = None) -> Future[bool]:
         """Without a log. As `Receipts.offer`, but no receipt ever comes. Its tick stands for its number."""
