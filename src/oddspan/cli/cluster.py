@@ -69,7 +69,11 @@ Temperatures = Annotated[
     typer.Option(metavar="SOURCE", help="A source of the sensors' own temperatures, for their baselines."),
 ]
 PasswordFile = Annotated[
-    Path | None, typer.Option(help="It holds the MQTT user's password. Default: $ODDSPAN_MQTT_PASSWORD.")
+    Path | None,
+    typer.Option(
+        help="The MQTT password, or a line 'mqtts://USER@HOST:PORT PASSWORD' for each login."
+        " Default: $ODDSPAN_MQTT_PASSWORD."
+    ),
 ]
 CaFile = Annotated[
     Path | None, typer.Option(help="The authority of an MQTT broker's certificate. Default: the system's.")

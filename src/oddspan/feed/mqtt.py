@@ -5,6 +5,7 @@ broker keeps what the feed has not, and what comes twice counts once. The spool 
 source is no longer given is emptied, and then ended.
 """
 
+import math
 import select
 import ssl
 import threading
@@ -23,6 +24,7 @@ from paho.mqtt.subscribeoptions import SubscribeOptions
 
 from oddspan.errors import UserError
 from oddspan.feed.notices import Notices
+from oddspan.feed.passwords import Passwords
 from oddspan.feed.sources import FeedOptions, Wiring, tls_context
 from oddspan.feed.spool import MESSAGE, FeedSpool, Layer, Piece, Session
 from oddspan.settings.brokers import Broker
@@ -58,14 +60,14 @@ class _Arrival(NamedTuple):
 
 
 def mqtt_sources(
-    wiring: Wiring, spool: FeedSpool, notices: Notices, wake: Callable[[], None]
+    wiring: Wiring, passwords: Passwords, spool: FeedSpool, notices: Notices, wake: Callable[[], None]
 ) -> list["MqttSource"]:
     options, topics = wiring.options, wiring.topics
     given = {key: broker for key, (broker, _) in topics.items()}
     with spool.transaction():
         sessions = [_session(spool, *key, given, name) for key, (_, name) in topics.items()]
     sources = [
-        MqttSource(broker, session, _narrower(session, sessions), options, spool, notices, wake)
+        MqttSource(broker, session, _narrower(session, sessions), options, passwords, spool, notices, wake)
         for session, broker in zip(sessions, given.values(), strict=True)
     ]
     successors, every = [*sources], spool.state.sessions
@@ -73,7 +75,9 @@ def mqtt_sources(
         old, others = _broker(session), _narrower(session, every)
         if same := next((each for each in given.values() if each[:3] == old[:3]), None):
             old = same._replace(topic=old.topic)
-            sources.append(MqttSource(old, session, others, options, spool, notices, wake, successors))
+            sources.append(
+                MqttSource(old, session, others, options, passwords, spool, notices, wake, successors)
+            )
     return sources
 
 
@@ -133,6 +137,7 @@ class MqttSource:
         session: Session,
         others: Sequence[str],
         options: FeedOptions,
+        passwords: Passwords,
         spool: FeedSpool,
         notices: Notices,
         wake: Callable[[], None],
@@ -140,6 +145,7 @@ class MqttSource:
     ) -> None:
         self._broker, self._session, self._others, self._options = broker, session, others, options
         self._spool, self._notices, self._wake, self._successors = spool, notices, wake, successors
+        self._passwords = passwords
         self._arrived: deque[_Arrival] = deque()
         self._spooled: deque[_Arrival] = deque()
         self._unacknowledged = self._connection = 0
@@ -148,6 +154,8 @@ class MqttSource:
         self._doubts: set[str] = set()
         self._avoids_5 = self._is_connected = self._is_resumed = self._has_ended = False
         self._begun, self.is_subscribed = session.begun, False
+        self._subscribe_s = math.inf
+        """When it next asks for its topic, as a broker's rules may change after a refusal."""
         self._closing = threading.Event()
         self._thread = threading.Thread(target=self._run, name="mqtt", daemon=True)
         self._thread.start()
@@ -225,7 +233,7 @@ class MqttSource:
         client.on_connect, client.on_subscribe = self._on_connect, self._on_subscribe
         client.on_message = self._on_message
         if broker.user:
-            client.username_pw_set(broker.user, broker.password or self._options.password)
+            client.username_pw_set(broker.user, self._passwords.of(broker))
         if broker.scheme == "mqtts":
             client.tls_set_context(tls_context(self._options))
         session: dict[str, Any] = {}
@@ -256,6 +264,8 @@ class MqttSource:
                     return "the connection to the broker was lost; it may refuse the client's certificate"
                 return "the connection to the broker was lost"
             self._acknowledge(client)
+            if self._is_connected and time.monotonic() >= self._subscribe_s:
+                self._subscribe(client)
             if silent_s > SILENCE_S and not asked:
                 asked = bool(client.unsubscribe(_UNUSED_TOPIC))
             if silent_s > EMPTY_S and self._is_connected and not self._unacknowledged:
@@ -300,7 +310,6 @@ class MqttSource:
     def _on_connect(
         self, client: Client, _: object, flags: ConnectFlags, reason: ReasonCode, __: object
     ) -> None:
-        is_5 = client.protocol == MQTTProtocolVersion.MQTTv5
         if reason.is_failure:
             self._refusal = str(reason).lower()
             return
@@ -311,7 +320,11 @@ class MqttSource:
             return
         if self._begun and not flags.session_present:
             self._doubts.add(_FORGOTTEN)
-        if is_5:
+        self._subscribe(client)
+
+    def _subscribe(self, client: Client) -> None:
+        self._subscribe_s = math.inf
+        if client.protocol == MQTTProtocolVersion.MQTTv5:
             once = SubscribeOptions(qos=1, retainHandling=SubscribeOptions.RETAIN_SEND_IF_NEW_SUB)
             client.subscribe(self._broker.topic, options=once)
         else:
@@ -324,5 +337,7 @@ class MqttSource:
         self._trouble = next((f"the broker refuses the topic: {each}" for each in refusals), None)
         self.is_subscribed = not self._trouble
         self._begun |= self.is_subscribed
+        if not self.is_subscribed:
+            self._subscribe_s = time.monotonic() + RETRY_S
         if self.is_subscribed and self._session.former_topics:
             client.unsubscribe(self._session.former_topics)

@@ -77,6 +77,7 @@ class Feed:
         self.notices, self._spool, self._uptime = Notices(), spool, uptime
         self._held, self._options = Held(spool, self.notices), options
         self._folder, self._wake = site.folder, wake
+        self._passwords = options.passwords(site.settings.sources)
         declared = spool.recall("sources", tuple[Declaration, ...])
         self._wiring = Wiring(options, site.settings.sources if declared is None else declared, site.folder)
         """By the last revision that it has heard of. It gathers whether or not any station is up."""
@@ -224,7 +225,7 @@ class Feed:
                 pass
             self.notices.state(broker, None)
         self._topics = self._wiring.topics
-        self._brokers = mqtt_sources(self._wiring, self._spool, self.notices, self._wake)
+        self._brokers = mqtt_sources(self._wiring, self._passwords, self._spool, self.notices, self._wake)
 
     def _chart(self, history: History) -> None:
         self._rounds.revise(history, self._heard_s)

@@ -11,19 +11,17 @@ from datetime import datetime
 from fnmatch import fnmatchcase
 from functools import cached_property
 from pathlib import Path
-from typing import Final
 
 from paho.mqtt.client import topic_matches_sub
 
 from oddspan.errors import UserError
+from oddspan.feed.passwords import Passwords
 from oddspan.feed.spool import Layer
 from oddspan.runtime.files import write_whole
 from oddspan.settings.brokers import Broker
 from oddspan.settings.schema import Declaration
 from oddspan.site.load import load_settings
 from oddspan.site.model import Site
-
-PASSWORD: Final = "ODDSPAN_MQTT_PASSWORD"
 
 
 def require_feedable(site: Site, beside: bool = False) -> None:
@@ -48,9 +46,13 @@ class FeedOptions:
     ca_file: Path | None = None
     client_certificate: Path | None = None
 
-    @property
-    def brokers(self) -> list[Broker]:
-        return list(filter(None, map(Broker.of, self.readings + self.temperatures)))
+    def brokers(self, declared: Sequence[Declaration]) -> list[Broker]:
+        sources = *self.readings, *self.temperatures, *(each.topic for each in declared if each.topic)
+        return list(filter(None, map(Broker.of, sources)))
+
+    def passwords(self, declared: Sequence[Declaration]) -> Passwords:
+        """`declared` must be of this machine's copy of the site, as others can make a revision."""
+        return Passwords(self.password_file, self.brokers(declared))
 
     @property
     def since_time(self) -> datetime | None:
@@ -60,13 +62,6 @@ class FeedOptions:
         except ValueError:
             raise UserError(f"--from {self.since!r} must be a time, such as 2027-03-02T08:00Z") from None
 
-    @property
-    def password(self) -> str | None:
-        """For a broker whose URL has none."""
-        if self.password_file:
-            return self.password_file.read_text("utf-8-sig", "replace").rstrip("\r\n")
-        return os.environ.get(PASSWORD)
-
     def check(self, declared: Sequence[Declaration] = ()) -> None:
         """Raises UserError. A file may be yet to come, but its folder must be there."""
         if not (self.readings or declared):
@@ -74,27 +69,25 @@ class FeedOptions:
         for source in self.readings + self.temperatures:
             if not (Broker.of(source) or is_a_glob(source) or Path(source).parent.is_dir()):
                 raise UserError(f"cannot follow {source}: there is no folder {Path(source).parent}")
-        brokers = [*self.brokers, *(Broker.at(each.topic) for each in declared if each.topic)]
+        brokers = self.brokers(declared)
         if self.password_file and not any(broker.user for broker in brokers):
             raise UserError("--password-file needs a broker with a user, as in mqtts://USER@HOST/TOPIC")
         if any(broker.scheme == "mqtts" for broker in brokers):
             tls_context(self)
         elif self.ca_file or self.client_certificate:
             raise UserError("--ca-file and --client-certificate need a source that begins with mqtts://")
-        _ = self.since_time, self.password
+        _ = self.since_time, self.passwords(declared)
 
-    def arguments(self, secret: Path) -> list[str]:
+    def arguments(self, secret: Path, declared: Sequence[Declaration] = ()) -> list[str]:
         """For `oddspan feed`. Any user can read a command line, so a password goes into the file `secret`."""
 
         def named(source: str) -> str:
             return str(Broker.of(source) or Path(source).absolute())
 
-        passwords = {each.password or self.password for each in self.brokers if each.user} - {None}
-        if len(passwords) > 1:
-            raise UserError("the brokers of `up` must have the same password; see `oddspan feed`")
         password_file = self.password_file
-        if passwords and not (password_file and passwords == {self.password}):
-            write_whole(password_file := secret, f"{passwords.pop()}\n".encode(), 0o600)
+        is_whole = password_file and not any(each.password for each in self.brokers(declared))
+        if not is_whole and (text := self.passwords(declared).as_text()):
+            write_whole(password_file := secret, text.encode(), 0o600)
         arguments = [*map(named, self.readings), *(f"--temperatures={named(x)}" for x in self.temperatures)]
         paths = password_file, self.ca_file, self.client_certificate
         for option, path in zip(("password-file", "ca-file", "client-certificate"), paths, strict=True):
@@ -191,7 +184,7 @@ def fits(path: str, pattern: str) -> bool:
 def _place(source: str) -> str:
     """A topic's broker, or the folder in which all of a path's files lie."""
     if broker := Broker.of(source):
-        return str(broker._replace(user=None, topic="")).rstrip("/")
+        return broker.place
     fixed = re.split(r"[*?]|\[(?![\[*?]\])", source)[0].replace("[[]", "[")
     return os.path.realpath(fixed if fixed == source and os.path.isdir(fixed) else os.path.dirname(fixed))
 

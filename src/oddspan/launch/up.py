@@ -69,7 +69,8 @@ def serving(site: Site, folder: Path, options: UpOptions, tell: Callable[[str], 
         for note in history.unknown_names():
             tell(f"Note: {note}")
         own = [f"--site={site.folder.absolute()}"]  # It may declare all of the feed's sources.
-        feed = own + options.feed.arguments(folder / "mqtt-password") if options.feed else []
+        secret = folder / "mqtt-password"
+        feed = own + options.feed.arguments(secret, site.settings.sources) if options.feed else []
         if not cluster.gateways:
             stated = answer_for(history, folder, cluster, options.from_record, tell, options.rewind)
             cluster = structs.replace(

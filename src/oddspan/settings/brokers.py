@@ -40,8 +40,16 @@ class Broker(NamedTuple):
         user, password = (each and unquote(each) for each in (url.username, url.password))
         return cls(url.scheme, url.hostname, port, topic, user, password)
 
+    @property
+    def place(self) -> str:
+        host = f"[{self.host}]" if ":" in self.host else self.host
+        return f"{self.scheme}://{host}:{self.port}"
+
+    @property
+    def login(self) -> str:
+        """Its place, with any user."""
+        return self.place.replace("://", f"://{quote(self.user, safe='')}@") if self.user else self.place
+
     def __str__(self) -> str:
         """Without the password."""
-        user = f"{quote(self.user, safe='')}@" if self.user else ""
-        host = f"[{self.host}]" if ":" in self.host else self.host
-        return f"{self.scheme}://{user}{host}:{self.port}/{self.topic.replace('%', '%25')}"
+        return f"{self.login}/{self.topic.replace('%', '%25')}"
