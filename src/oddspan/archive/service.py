@@ -17,11 +17,11 @@ from oddspan.alarms.drifts import DriftCheck
 from oddspan.alarms.events import StoredAlarm
 from oddspan.alarms.reading import first_rounds
 from oddspan.api.backend import Backend, Unavailable
+from oddspan.api.following import follow_log
 from oddspan.api.times import Times, unix_ms
 from oddspan.api.watch import StatusWatch
 from oddspan.archive.notes import FILE, MEDIANS, check_id
 from oddspan.history.index import AlarmIndex
-from oddspan.log.database import StoreError
 from oddspan.log.decision import revision_of
 from oddspan.log.late import fed_id, verdict_of
 from oddspan.runtime.threads import Threads
@@ -83,22 +83,18 @@ class StationArchive:
 
     async def run(self, may_begin: Callable[[], bool], ask_alarms: AskAlarms, times: Times) -> None:
         """After a restore this is long work, which waits for `may_begin` so that the alarms come first."""
-        watch, trouble = self._watch, Trouble("the archive follows the log again")
-        done = None
+        watch, done = self._watch, None
+
+        async def step() -> None:
+            nonlocal done
+            if done != (now := (watch.rounds, watch.status.notes, watch.status.saving)):
+                if not await self._on_thread(self._is_empty):
+                    await self._check_drift(ask_alarms, times)
+                done = now
+                await asyncio.sleep(watch.TICK_S)  # A fast simulation saves hundreds of rounds a second.
+
         try:
-            while True:
-                try:
-                    now = watch.rounds, watch.status.notes, watch.status.saving
-                    if now != done and watch.serving and may_begin():
-                        if not await self._on_thread(self._is_empty):
-                            await self._check_drift(ask_alarms, times)
-                        done = now
-                    trouble.end()
-                except (StoreError, Unavailable, TimeoutError):
-                    pass  # The log's own troubles are reported, and repaired, by its replica node.
-                except Exception as error:
-                    trouble.report("cannot keep the archive", "trying again", bug=error)
-                await asyncio.sleep(watch.TICK_S)
+            await follow_log(watch, "keep the archive", step, may_begin)
         finally:
             await self._on_thread(self._close)
 

@@ -17,17 +17,16 @@ from oddspan.alarms.events import StoredEvent
 from oddspan.alarms.panel import is_fed
 from oddspan.alarms.reading import first_notes, first_rounds
 from oddspan.api.backend import Backend, Unavailable
+from oddspan.api.following import follow_log
 from oddspan.api.watch import StatusWatch
 from oddspan.errors import UserError
 from oddspan.history.episodes import NumberedEvent
 from oddspan.history.fetches import Fetches
 from oddspan.history.index import AlarmIndex
-from oddspan.log.database import StoreError
 from oddspan.log.decision import Decision
 from oddspan.log.fetches import Pieces, Request, fetch_in
 from oddspan.paging.indexer import SAVE_TIMEOUT_S, AlarmIndexer
 from oddspan.protocol.recorded import hour_rounds, recent_rounds
-from oddspan.runtime.trouble import Trouble
 
 _EVENTS_AT_ONCE: Final = 2000
 _REMEMBERED_HOURS: Final = 27
@@ -48,20 +47,11 @@ class Fetching:
         self._done: object = None
 
     async def run(self) -> None:
-        """No trouble here stops rounds or alarms."""
-        trouble = Trouble("histories and snapshots are fetched again")
-        while True:
-            try:
-                with suppress(Unavailable, StoreError, TimeoutError):
-                    await self._step()
-                trouble.end()
-            except Exception as error:
-                trouble.report("cannot fetch histories and snapshots", "trying again", bug=error)
-            await self._watch.next_round_or_tick()
+        await follow_log(self._watch, "fetch histories and snapshots", self._step)
 
     async def _step(self) -> None:
         backend, status, newest = self._backend, self._watch.status, self._watch.rounds - 1
-        if (offers := backend.offers()) is None or not self._watch.serving:
+        if (offers := backend.offers()) is None:
             return
         if not (status.saving and status.leader == status.name):
             offers = []

@@ -9,13 +9,13 @@ from typing import Final, TypeVar
 
 from oddspan.api.backend import Backend, Unavailable
 from oddspan.api.exceedances import Exceedance
+from oddspan.api.following import follow_log
 from oddspan.api.times import Times
 from oddspan.api.views import Views
 from oddspan.api.watch import StatusWatch
 from oddspan.exceedances.from_log import LogExceedances
 from oddspan.exceedances.register import FAULTS, FILE, Register
-from oddspan.log.database import StoreError
-from oddspan.runtime.trouble import Trouble, failed_write, lacks_room
+from oddspan.runtime.trouble import failed_write, lacks_room
 from oddspan.web.turns import in_turn, lull
 
 T = TypeVar("T")
@@ -66,21 +66,17 @@ class StationExceedances:
 
     async def run(self, may_begin: Callable[[], bool]) -> None:
         """After a restore this is long work, which waits for `may_begin` so that the alarms come first."""
-        watch, trouble = self._watch, Trouble("exceedances are filed again")
+        watch = self._watch
+
+        async def step() -> None:
+            is_due = abs(watch.rounds + watch.status.notes - sum(self._filed)) >= UNASKED_RECORDS
+            is_due &= any(channel.limits for channel in self._backend.site.channels)
+            while is_due and watch.serving and may_begin():
+                await lull()
+                is_due = not await self._advance(lambda _: True)
+
         try:
-            while True:
-                is_due = abs(watch.rounds + watch.status.notes - sum(self._filed)) >= UNASKED_RECORDS
-                is_due &= any(channel.limits for channel in self._backend.site.channels)
-                try:
-                    while is_due and watch.serving and may_begin():
-                        await lull()
-                        is_due = not await self._advance(lambda _: True)
-                        trouble.end()
-                except (StoreError, Unavailable):
-                    pass  # The log's own troubles are reported, and repaired, by its replica node.
-                except Exception as error:
-                    trouble.report("cannot file the exceedances", "trying again", bug=error)
-                await watch.next_round_or_tick()
+            await follow_log(watch, "file the exceedances", step, may_begin)
         finally:
             await in_turn(self._close)
 

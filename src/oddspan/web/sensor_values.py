@@ -1,20 +1,19 @@
 """Saved values by round, and by sensor from columns that are filed as the log grows."""
 
-from collections.abc import Iterable, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 from pathlib import Path
 from typing import Final
 
-from oddspan.api.backend import Backend, Unavailable
+from oddspan.api.backend import Backend
 from oddspan.api.columns import ValueColumns
+from oddspan.api.following import follow_log
 from oddspan.api.models import SensorValue
 from oddspan.api.readings import SavedReadings
 from oddspan.api.trends import saved_entries
 from oddspan.api.views import Views
 from oddspan.api.watch import StatusWatch
 from oddspan.history.histories import VALUE_BLOCK
-from oddspan.log.database import StoreError
 from oddspan.web.rendered import PAGE_BYTES
 from oddspan.web.turns import in_turn, lull
 
@@ -33,6 +32,8 @@ class SensorValues:
         self._watch, self._views, self._readings = watch, views, readings
         self._entries = partial(saved_entries, backend)
         self._columns = ValueColumns(folder / FILE, VALUE_BLOCK, self._entries, readings)
+        self._blocks = 0
+        """How many had ended when it last filed."""
 
     @property
     def rounds(self) -> int:
@@ -81,23 +82,20 @@ class SensorValues:
             found += await in_turn(self._read, sensor, stretch, span_ms)
         return [each for each in found if each.round <= found[:limit][-1].round]
 
-    async def run(self) -> None:
-        """At the end of each block it files all that are missing."""
-        blocks = 0
-        while True:
-            if self._watch.serving and blocks != (rounds := self._watch.rounds) // VALUE_BLOCK:
-                # The log's own troubles are reported, and repaired, by its replica node.
-                with suppress(StoreError, Unavailable):
-                    await self._catch_up(rounds)
-                    blocks = rounds // VALUE_BLOCK
-            await self._watch.next_round_or_tick()
+    async def run(self, may_begin: Callable[[], bool]) -> None:
+        """After a restore this is long work, which waits for `may_begin` so that the alarms come first."""
+        await follow_log(self._watch, "file the values", self._file, lambda: self._blocks > 0 or may_begin())
 
-    async def _catch_up(self, rounds: int) -> None:
+    async def _file(self) -> None:
+        """At the end of each block it files all that are missing."""
+        if self._blocks == (rounds := self._watch.rounds) // VALUE_BLOCK:
+            return
         await self.take_late()
         for block in range(await in_turn(self._columns.filed, rounds), rounds // VALUE_BLOCK):
             await lull()
             if not await in_turn(self._columns.file, block):
                 break
+        self._blocks = rounds // VALUE_BLOCK
 
     def _render(self, rounds: range, room: int) -> list[bytes]:
         bodies = []

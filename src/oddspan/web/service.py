@@ -16,6 +16,7 @@ from fastapi import Depends, HTTPException, Request, Response
 from oddspan.api import models
 from oddspan.api.backend import Backend, Unavailable, WebOptions
 from oddspan.api.downloads import Downloads
+from oddspan.api.following import follow_log
 from oddspan.api.headers import STALE
 from oddspan.api.models import Problem
 from oddspan.api.periods import BLOCK_ROUNDS, BlockTimes, Periods
@@ -28,7 +29,6 @@ from oddspan.diagnostics.atlas import ChartCache
 from oddspan.history.index import AlarmIndex
 from oddspan.history.review import Review
 from oddspan.history.views import AlarmViews
-from oddspan.log.database import StoreError
 from oddspan.log.decision import Ranges
 from oddspan.paging.service import Alerting
 from oddspan.protocol.health import HostHealth
@@ -102,14 +102,17 @@ class WebService:
         return self.alerting.views.of(self.backend.site)
 
     async def run(self) -> None:
+        indexer = self.alerting.indexer
+
+        def may_begin() -> bool:
+            return indexer.has_caught_up
+
         await together(
             self._sample_shares(),
-            self._file_values(),
-            self.exceedances.run(lambda: self.alerting.indexer.has_caught_up),
-            self.archive.run(
-                lambda: self.alerting.indexer.has_caught_up, self.alerting.indexer.ask, self.alerting.times
-            ),
-            self._learn_periods(),
+            self.sensor_values.run(may_begin),
+            self.exceedances.run(may_begin),
+            self.archive.run(may_begin, indexer.ask, self.alerting.times),
+            self._learn_periods(may_begin),
             self.users.tell_others(),
             self.uncompared.run(),
         )
@@ -212,13 +215,7 @@ class WebService:
         newest = max((report.round for report in reports), default=0)
         return [report for report in reports if report.round > newest - LAGGING_ROUNDS]
 
-    async def _file_values(self) -> None:
-        """After a restore that is long work, which would slow the first reading of the alarms."""
-        while not self.alerting.indexer.has_caught_up:
-            await self.watch.next_round_or_tick()
-        await self.sensor_values.run()
-
-    async def _learn_periods(self) -> None:
+    async def _learn_periods(self, may_begin: Callable[[], bool]) -> None:
         """The index saw each round while it was sound, so a search by time need not read what is damaged."""
         known = 0
 
@@ -229,13 +226,14 @@ class WebService:
                 index.histories.turns(),
             )
 
-        while True:
-            if known < self.watch.rounds and self.alerting.indexer.has_caught_up:
-                with suppress(Unavailable, StoreError):
-                    filed, blocks, self.periods.turns = await self.ask(times)
-                    await asyncio.to_thread(self.periods.learn, blocks, self.alerting.times.ms)
-                    known = filed
-            await self.watch.next_round_or_tick()
+        async def step() -> None:
+            nonlocal known
+            if known < self.watch.rounds:
+                filed, blocks, self.periods.turns = await self.ask(times)
+                await asyncio.to_thread(self.periods.learn, blocks, self.alerting.times.ms)
+                known = filed
+
+        await follow_log(self.watch, "learn the rounds' times", step, may_begin)
 
     async def _sample_shares(self) -> None:
         """When a round is saved, the hosts' latest reports are all of one round, as a rule the one before."""

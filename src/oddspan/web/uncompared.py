@@ -18,7 +18,8 @@ import numpy as np
 from oddspan.alarms.chronology import Covered
 from oddspan.alarms.peers import has_every_value
 from oddspan.alarms.stretches import is_among, value_at, without
-from oddspan.api.backend import Backend, Unavailable
+from oddspan.api.backend import Backend
+from oddspan.api.following import follow_log
 from oddspan.api.watch import StatusWatch
 from oddspan.log.database import StoreError
 from oddspan.log.decision import Decision, members
@@ -81,14 +82,15 @@ class UncomparedSensors:
         return found
 
     async def run(self) -> None:
-        while True:
-            if self._watch.serving and self._backend.site.settings.readings.due_seconds:
-                rounds, late = self._watch.rounds, self._watch.status.late
-                with suppress(StoreError, Unavailable):
-                    while (self._rounds, self._late) != (rounds, late):
-                        await asyncio.to_thread(self._advance, self._backend.site, rounds, late)
-                    self._waited = await asyncio.to_thread(self._waited_in_vain, self._backend.site)
-            await self._watch.next_round_or_tick()
+        await follow_log(self._watch, "find the sensors that go uncompared", self._catch_up)
+
+    async def _catch_up(self) -> None:
+        if not self._backend.site.settings.readings.due_seconds:
+            return
+        rounds, late = self._watch.rounds, self._watch.status.late
+        while (self._rounds, self._late) != (rounds, late):
+            await asyncio.to_thread(self._advance, self._backend.site, rounds, late)
+        self._waited = await asyncio.to_thread(self._waited_in_vain, self._backend.site)
 
     def _waited_in_vain(self, site: Site) -> dict[int, int]:
         found, read_in = {}, self._read_in[: site.sensors]
