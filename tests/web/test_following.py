@@ -4,13 +4,12 @@ from unittest.mock import patch
 
 import pytest
 
-from harness.web.fake import served
+from harness.web.fake import FakeBackend, served
 from harness.web.helpers import answered, eventually, small_site
 from oddspan.api.columns import ValueColumns
 from oddspan.api.periods import Periods
 from oddspan.archive.service import StationArchive
 from oddspan.history.histories import VALUE_BLOCK
-from oddspan.paging.fetching import Fetching
 from oddspan.site.load import load_site
 from oddspan.web.uncompared import UncomparedSensors
 
@@ -22,7 +21,7 @@ from oddspan.web.uncompared import UncomparedSensors
         (UncomparedSensors, "_waited_in_vain", "find the sensors that go uncompared"),
         (Periods, "learn", "learn the rounds' times"),
         (StationArchive, "_is_empty", "keep the archive"),
-        (Fetching, "catch_up", "fetch histories and snapshots"),
+        (FakeBackend, "offers", "fetch histories and snapshots"),
     ],
 )
 def test_a_station_outlives_a_bug_in_following_its_log_and_tries_again(tmp_path, caplog, owner, method, job):
