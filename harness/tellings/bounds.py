@@ -1,0 +1,32 @@
+"""The product's bounds, made so small that a site of twenty gauges passes them."""
+
+from contextlib import ExitStack, contextmanager
+from unittest.mock import patch
+
+SMALL = {
+    "api.readings._AT_ONCE": 7,
+    "api.readings._NEAR_NOTES": 4,
+    "archive.drift.MOST_DRIFTS": 2,
+    "archive.drift._SENSORS_AT_ONCE": 5,
+    "archive.query.PART_ROWS": 700,
+    "archive.store.UNFILED_NOTES": 9,
+    "archive.store.UNFILED_ROWS": 150,
+    "archive.store._NOTES_AT_ONCE": 3,
+    "feed.files.STEP_BYTES": 4000,
+    "feed.rounds.STEP_CELLS": 200,
+    "history.index.CHECKPOINT_ROUNDS": 17,
+    "history.index._NOTES_AT_ONCE": 5,
+    "history.old_alarms.FILE_EVENTS": 4,
+    "medians.book._CHUNK_CELLS": 50,
+    "protocol.medians.MOST_ROWS": 15,
+    "report.facts.OUTLINED_ROUNDS": 20,
+    "web.exceedances.UNASKED_RECORDS": 5,
+}
+
+
+@contextmanager
+def small_bounds():
+    with ExitStack() as stack:
+        for name, size in SMALL.items():
+            stack.enter_context(patch(f"oddspan.{name}", size))
+        yield

@@ -1,0 +1,181 @@
+"""What the manual says that a truth must give, worked out with none of the product's code.
+
+Each figure is a set of tuples. Times are the truth's round numbers, and values are less the first zeros.
+"""
+
+from itertools import groupby
+from math import isnan
+from statistics import median
+from typing import NamedTuple
+
+from harness.tellings import truth as site
+from harness.tellings.truth import CABLES, HANGERS, LIMITS, OFF_ROUNDS, ON_ROUNDS, TILTS
+
+
+class Alarm(NamedTuple):
+    """A sensor's part in one. Only a limit's has no `raised`, as sensors that join it wait for each other."""
+
+    kind: str
+    sensor: str
+    due: int
+    reset: float
+
+    @property
+    def raised(self):
+        return None if self.kind == "limit" else self.due
+
+
+class Expected:
+    def __init__(self, truth):
+        self._truth = truth
+        self._readings = {
+            sensor: {round: value for round, value in enumerate(values.tolist()) if not isnan(value)}
+            for sensor, values in truth.values.items()
+        }
+        self._blocks = list(self._medians())
+        self._passings = list(self._beyond())
+        self._alarms = [*self._outlier_alarms(), *self._limit_alarms(), *self._drift_alarms()]
+
+    def at_visit(self, chapter):
+        """Before the operator acts."""
+        active = [each for each in self._alarms if each.due < chapter.stop <= each.reset]
+        return {
+            "alarms": {(each.kind, each.sensor, each.raised) for each in active},
+            "pages": {_subject(each) for each in active if each.due >= chapter.start},
+            "absences": set(self._absent(chapter)),
+        }
+
+    def at_end(self, periods):
+        exceedances = set(self._exceedances())
+        return {
+            "values": {(sensor, *each) for sensor, own in self._readings.items() for each in own.items()},
+            "medians": {each for each in self._blocks if each[2] is not None},
+            "gaps": {
+                (sensor, round, "no_reading") for sensor, round, value, _ in self._blocks if value is None
+            },
+            "exceedances": exceedances,
+            "report's alarms": {
+                (period, *_subject(each))
+                for period in periods
+                for each in self._alarms
+                if each.due < period.stop and period.start < each.reset
+            },
+            "report's exceedances": {
+                (period, sum(first < period.stop and period.start <= last for first, last, *_ in exceedances))
+                for period in periods
+            },
+        }
+
+    def _medians(self):
+        """Of each block but the last, which is still open."""
+        truth = self._truth
+        for logger, own in truth.loggers.items():
+            for sensor in own:
+                for first in range(0, truth.rounds - truth.block_rounds, truth.block_rounds):
+                    readings = self._readings[sensor]
+                    read = [round for round in range(first, first + truth.block_rounds) if round in readings]
+                    warmth = truth.celsius[logger][read].tolist() if sensor in HANGERS else []
+                    values = [truth.zeros[sensor] + readings[round] for round in read]
+                    yield sensor, first, _median(values), _median([x for x in warmth if not isnan(x)])
+
+    def _is_outlier(self, sensor, round):
+        others = (self._readings[other].get(round) for other in HANGERS if other != sensor)
+        value = self._readings[sensor][round]
+        return sum(abs(value - each) < site.THRESHOLD for each in others if each is not None) < site.K
+
+    def _outlier_alarms(self):
+        for sensor in HANGERS:
+            flags = {round: self._is_outlier(sensor, round) for round in self._readings[sensor]}
+            for chapter in self._truth.chapters:
+                if (due := _rise(flags, chapter)) is not None:
+                    lasts = flags[chapter[-1]]
+                    yield Alarm("outlier", sensor, due, float("inf") if lasts else chapter.stop)
+                    if lasts:
+                        break
+
+    def _limit_alarms(self):
+        """Every overload is over by the next visit. The lower limits mirror the upper ones."""
+        for sensor in CABLES:
+            readings = self._readings[sensor]
+            for chapter in self._truth.chapters:
+                dues = [
+                    _rise({n: abs(value) > LIMITS[limit] for n, value in readings.items()}, chapter, needed)
+                    for limit, needed in (("high", ON_ROUNDS), ("high_high", 1))
+                ]
+                if dues := [each for each in dues if each is not None]:
+                    yield Alarm("limit", sensor, min(dues), chapter.stop)
+
+    def _drift_alarms(self):
+        """Each sound past lies at its zero, and no history is long enough for a second alarm."""
+        truth, day_rounds = self._truth, site.DAY_S // self._truth.round_s
+        for sensor in (x for x in truth.sensors if x not in CABLES and "drift" in truth.traits):
+            blocks = (each for each in self._blocks if each[0] == sensor and each[2] is not None)
+            sides = []
+            for day, own in groupby(blocks, lambda each: each[1] // day_rounds):
+                values, due = [each[2] - truth.zeros[sensor] for each in own], (day + 1) * day_rounds
+                if len(values) < (1 if sensor in TILTS else 3) or due >= truth.rounds:
+                    continue
+                sides.append((median(values) > site.DRIFT) - (median(values) < -site.DRIFT))
+                if abs(sum(sides[-site.DRIFT_DAYS :])) == site.DRIFT_DAYS:
+                    resets = [visit for visit in truth.visits if visit > due and truth.resets_drift[visit]]
+                    yield Alarm("drift", sensor, due, min(resets, default=float("inf")))
+                    break
+
+    def _absent(self, chapter):
+        """The sensors that lack a reading for long enough."""
+        for sensor in HANGERS + CABLES:
+            is_on = self._truth.is_on[next(x for x, own in site.LOGGERS.items() if sensor in own)]
+            unheard = {round: not is_on[round] for round in chapter}
+            blank = {round: round not in self._readings[sensor] for round in chapter if is_on[round]}
+            if any(_rise(each, chapter, site.UNREACHED_ROUNDS) is not None for each in (unheard, blank)):
+                yield (sensor,)
+
+    def _beyond(self):
+        """Each time that a sensor passes a limit anew: its sign, its rounds beyond it, and the sensor."""
+        for sensor in CABLES:
+            for sign, bound in (1, LIMITS["high"]), (-1, LIMITS["low"]):
+                rounds, was_beyond = [], False
+                for round, value in self._readings[sensor].items():
+                    if is_beyond := value / bound > 1:
+                        if rounds and not was_beyond and round - rounds[-1] > OFF_ROUNDS:
+                            yield sign, rounds, sensor
+                            rounds = []
+                        rounds.append(round)
+                    was_beyond = is_beyond
+                if rounds:
+                    yield sign, rounds, sensor
+
+    def _exceedances(self):
+        """The first and the last round, the widest limit, the members, and the peak's sensor and value."""
+        for sign, narrow in (1, "high"), (-1, "low"):
+            groups = []
+            for _, rounds, sensor in sorted(each for each in self._passings if each[0] == sign):
+                if not groups or rounds[0] - groups[-1][-1][0][0] > OFF_ROUNDS:
+                    groups.append([])
+                groups[-1].append((rounds, sensor))
+            for group in groups:
+                readings = [
+                    (self._readings[sensor][n], n, sensor) for rounds, sensor in group for n in rounds
+                ]
+                peak = max(sign * value for value, *_ in readings)
+                limit = wide if peak > sign * LIMITS[wide := f"{narrow}_{narrow}"] else narrow
+                rounds, members = [n for _, n, _ in readings], {sensor for _, sensor in group}
+                yield min(rounds), max(rounds), limit, tuple(sorted(members)), sign * peak
+
+
+def _subject(alarm):
+    """All the cables share one alarm, and a page need not name each."""
+    return alarm.kind, "cables" if alarm.kind == "limit" else alarm.sensor
+
+
+def _median(values):
+    return median(values) if values else None
+
+
+def _rise(flags, rounds, needed=ON_ROUNDS):
+    """The round that completes the delay. A sound reading takes back half of one."""
+    count = 0
+    for round in (each for each in rounds if each in flags):
+        if (count := max(0, count + (1 if flags[round] else -0.5))) >= needed:
+            return round
+    return None

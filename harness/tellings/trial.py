@@ -1,0 +1,141 @@
+"""A truth is told plainly, and then in a mix of ways. Each telling must give the figures of `expected.py`.
+
+This extends `side_trials.py` from the alarms to all that a station serves. Only `may_differ` excuses a row.
+"""
+
+import traceback
+from contextlib import nullcontext
+from functools import lru_cache
+from pathlib import Path
+from tempfile import TemporaryDirectory
+from typing import NamedTuple
+from unittest.mock import patch
+
+from harness.tellings.bounds import small_bounds
+from harness.tellings.expected import Expected
+from harness.tellings.served import Served
+from harness.tellings.stage import LOOK_S
+from harness.tellings.telling import Telling
+from harness.tellings.truth import TRAITS, Truth, dice_for
+from harness.tellings.ways import LATE, RESTORES, WAYS, drawn_ways
+from oddspan.api.watch import StatusWatch
+
+PATIENT_LOOKS = 100
+SHOWN_ROWS = 4
+
+
+class Case(NamedTuple):
+    seed: int
+    features: frozenset
+    """Traits of the truth, and ways of telling it."""
+
+    @classmethod
+    def drawn(cls, seed):
+        dice = dice_for(seed, "features")
+        shares = dict.fromkeys(TRAITS, 0.25) | {"damage": 0.9, "overloads": 0.9, "drift": 0.5, "outages": 0.6}
+        traits = {each for each, share in shares.items() if dice.random() < share}
+        return cls(seed, frozenset(traits | drawn_ways(dice)))
+
+    def __str__(self):
+        return (
+            f"--first {self.seed} --seeds 1 --only {','.join(x for x in TRAITS | WAYS if x in self.features)}"
+        )
+
+
+class Difference(NamedTuple):
+    ways: frozenset
+    figure: str
+    detail: str
+
+    def __str__(self):
+        told = f"with {', '.join(each for each in WAYS if each in self.ways)}" if self.ways else "plainly"
+        return f"told {told}, the {self.figure} {self.detail}"
+
+
+def may_differ(figure, row, ways, wanted):
+    """Whether the manual lets that row be lacking or extra. `wanted` has the figures of the same moment."""
+    if ways & LATE.keys() and figure in ("absences", "rises"):
+        return True  # docs/feed.md: a sensor whose records are late is unreached, and a page waits for them.
+    if (
+        ways & RESTORES.keys() and row not in wanted[figure]
+    ):  # docs/runbook.md: lasting alarms rise once more.
+        return figure == "rises" or (figure == "pages" and row in {each[:2] for each in wanted["alarms"]})
+    return False
+
+
+def _differences(ways, when, served, wanted):
+    for figure, rows in wanted.items():
+        wrong = {row for row in served[figure] ^ rows if not may_differ(figure, row, ways, wanted)}
+        parts = [
+            f"{verb} {len(own)}: {', '.join(map(str, sorted(own, key=str)[:SHOWN_ROWS]))}"
+            for verb, own in (("lack", wrong & rows), ("wrongly have", wrong - rows))
+            if own
+        ]
+        if parts:
+            yield Difference(ways, figure, f"{when} {'; and '.join(parts)}")
+
+
+def _periods(truth, ways):
+    """Those of the reports. Before a visit, records may still be on their way."""
+    chapters = truth.chapters
+    periods = [range(each.stop - 12, each.stop) for each in chapters[:-1]]
+    if not ways & LATE.keys():
+        periods.append(range(start := chapters[-1].stop - 72, start + 48))
+    return [*periods, range(chapters[-1].start + 6, truth.rounds)]
+
+
+def _tell(truth, ways, plain, folder):
+    """The plain telling fills `plain` with the figures that only the product can give."""
+    telling, expected = Telling(truth, ways, folder), Expected(truth)
+    with telling.stage as stage:
+        served, played = Served(telling), 0
+        for chapter in truth.chapters:
+            telling.play(range(played, played := chapter.stop))
+            wanted = plain.get(chapter, {}) | expected.at_visit(chapter)
+
+            def wrong(wanted=wanted, when=f"before round {played}"):
+                return [*_differences(ways, when, served.at_visit(), wanted)]
+
+            stage.settle(lambda: not wrong(), PATIENT_LOOKS)
+            if found := wrong():
+                return found
+            plain.setdefault(chapter, served.at_visit())
+            served.end_visit()
+            if played < truth.rounds:
+                telling.visit(played)
+        periods = _periods(truth, ways)
+        return [*_differences(ways, "at the end", served.at_end(periods), expected.at_end(periods))]
+
+
+def _told(truth, ways, plain):
+    bounds = small_bounds() if "small_bounds" in ways else nullcontext()
+    with TemporaryDirectory() as folder, patch.object(StatusWatch, "TICK_S", LOOK_S), bounds:
+        try:
+            return _tell(truth, ways, plain, Path(folder))
+        except Exception:
+            return [Difference(ways, "telling", f"fails:\n{traceback.format_exc(-4)}")]
+
+
+@lru_cache(4)
+def _told_plainly(seed, traits):
+    truth, plain = Truth(seed, traits), {}
+    return truth, plain, _told(truth, frozenset(), plain)
+
+
+def differences(case):
+    """Those of the first moment at which each telling is wrong."""
+    truth, plain, found = _told_plainly(case.seed, frozenset(case.features & TRAITS.keys()))
+    ways, wrong = frozenset(case.features & WAYS.keys()), {each.figure for each in found}
+    mixed = _told(truth, ways, {**plain}) if ways and "telling" not in wrong else ()
+    return [*found, *(each for each in mixed if each.figure not in wrong)]
+
+
+def shrunk(case, found):
+    """It leaves out each way and trait without which the same figure is still wrong."""
+    figure = found[0].figure
+    case = case._replace(features=case.features & (TRAITS.keys() | found[0].ways))
+    for feature in [each for each in WAYS | TRAITS if each in case.features]:
+        again = differences(less := case._replace(features=case.features - {feature}))
+        if any(each.figure == figure for each in again):
+            case, found = less, again
+    return case, found

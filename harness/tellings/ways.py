@@ -1,0 +1,141 @@
+"""The ways of telling a truth, and when a seed has each of them happen."""
+
+from collections import defaultdict
+
+from harness.tellings.truth import dice_for
+
+LATE = {
+    "late": "a logger's link is down for a while, and its records follow",
+    "shuffled": "records come in any order, and some come twice",
+    "from_before": "the oldest records come only after the first round",
+}
+MESHES = {
+    "live_mesh": "a mesh beside the feed has rounds of the same times",
+    "dated_mesh": "it plays last year's download",
+    "dying_mesh": "it stops for good",
+    "dead_mesh": "it never makes a round",
+}
+RESTORES = {
+    "restore": "the stations go back to a backup",
+    "discard": "that loses a revision, which `recover-revisions --discard` gives up",
+    "keep_newer": "the revision is recovered, and one from after the restore stays in force",
+    "no_keep_newer": "it is recovered, and displaces the one from after the restore",
+}
+REVISIONS = {
+    "rename": "the channels get other names",
+    "respell": "their unit is spelt otherwise",
+    "recalibrate": "every zero moves by one step",
+    "add": "a gauge is added whose held readings stand out",
+    "retire": "a gauge is retired, logs nonsense, and is put back",
+    "topic": "a logger publishes its records, and its topic changes while some are queued",
+}
+WAYS = {
+    **LATE,
+    "backlog": "the feed starts late, or is down for a while",
+    **MESHES,
+    "restart": "the feed and the station restart",
+    "no_caches": "the station restarts without the files that it has derived",
+    "new_spool": "the feed's folder is lost",
+    **RESTORES,
+    **REVISIONS,
+    "small_bounds": "each bound of the code is so small that this site passes it",
+}
+CATCH_UP_ROUNDS = 10
+"""Every telling is plain for so long before a visit, so that the operator finds the same at each."""
+STEP_SHARE = 0.2
+"""A step in every round would take most of the trial's time."""
+
+
+def drawn_ways(dice):
+    """At most one mesh and one restore."""
+    single = [each for each in WAYS if each not in MESHES | RESTORES and dice.random() < 0.25]
+    return {*single, *(dice.choice([*group]) for group in (MESHES, RESTORES) if dice.random() < 0.5)}
+
+
+class Script:
+    """By round, what happens before it and whose records come in it."""
+
+    def __init__(self, truth, ways):
+        self._truth = truth
+        self.happenings = defaultdict(list)
+        """The names of a `Telling`'s methods."""
+        self.feed_down, self.mesh_rounds = set(), range(truth.first, truth.rounds)
+        self._steps = set()
+        self._comes = {
+            (logger, round): [round]
+            for round in range(truth.rounds)
+            for logger, is_on in truth.is_on.items()
+            if is_on[round]
+        }
+        for way in (each for each in WAYS if each in ways):
+            self._draw(way, dice_for(truth.seed, way))
+        dice = dice_for(truth.seed, "steps")
+        steps = {*(x for x in range(truth.first, truth.rounds) if dice.random() < STEP_SHARE)}
+        steps |= {x - 1 for x in truth.visits} | {x + 1 for x in self.feed_down} | self._steps
+        self.feed_steps = steps - self.feed_down
+        """The rounds in which the feed takes what has come. In the sound weeks it does so each morning."""
+        self.deliveries = defaultdict(list)
+        """The logger and the round of each record."""
+        for record, rounds in self._comes.items():
+            for round in rounds:
+                self.deliveries[round].append(record)
+
+    def _spell(self, dice, *lengths):
+        return self._truth.spell(dice, *lengths, calm=CATCH_UP_ROUNDS)
+
+    def _delay(self, loggers, rounds, until):
+        for record in ((logger, round) for round in rounds for logger in loggers):
+            if record in self._comes:
+                self._comes[record] = [max(each, self._comes[record][0]) for each in until(record[1])]
+
+    def _block_start(self, dice):
+        """Within a block, a revision would rightly leave a gap."""
+        truth = self._truth
+        return truth.first + truth.block_rounds * dice.randrange(1, 216 // truth.block_rounds)
+
+    def _draw(self, way, dice):
+        truth, happenings = self._truth, self.happenings
+        opening = range(dice.randrange(truth.first + 2, truth.visits[0] - 2 * CATCH_UP_ROUNDS))
+        if way == "late":
+            for _ in range(dice.randint(1, 3)):
+                spell, loggers = (
+                    self._spell(dice, 3, 12, 40, 150),
+                    dice.choice([["pier"], ["tower"], truth.loggers]),
+                )
+                self._delay(loggers, spell[: dice.choice([None, -2])], lambda _, end=spell.stop: [end])
+        elif way == "shuffled":
+            spell = self._spell(dice, 20, 60, 150)
+
+            def any_time(round):
+                return [
+                    min(round + dice.choice([0, 1, 3, 9, 30]), spell.stop) for _ in range(dice.randint(1, 2))
+                ]
+
+            self._delay(truth.loggers, spell, any_time)
+        elif way == "from_before":
+            self._delay(truth.loggers, opening, lambda _: [opening.stop + CATCH_UP_ROUNDS])
+            self._steps.add(opening.stop)
+        elif way == "backlog":
+            self.feed_down = {*self._spell(dice, 12, 40, 300), *(opening if dice.random() < 0.5 else ())}
+        elif way == "dying_mesh":
+            self.mesh_rounds = range(truth.first, opening.stop)
+        elif way == "dead_mesh":
+            self.mesh_rounds = ()
+        elif way in ("restart", "no_caches", "new_spool"):
+            for each in ["restart_feed", "restart_feed", "restart_station"] if way == "restart" else [way]:
+                happenings[self._spell(dice, 1).start].append(each)
+        elif way in RESTORES:
+            spell = self._spell(dice, 12, 40, 150)
+            happenings[spell.start].append("back_up")
+            if way != "restore":
+                happenings[spell.start + dice.randrange(len(spell) // 2)].append("change_top")
+            happenings[spell.stop - dice.randint(1, 5)].append("restore")
+            happenings[spell.stop].append("recover")
+        elif way == "add":
+            happenings[wired := self._block_start(dice)].append("wire")
+            happenings[wired + truth.block_rounds].append("add")
+        elif way == "retire":
+            happenings[retired := self._block_start(dice)].append("retire")
+            happenings[retired + truth.block_rounds * dice.randint(1, 2)].append("put_back")
+        elif way in REVISIONS:
+            happenings[self._block_start(dice)].append(way)
