@@ -5,6 +5,7 @@ import pytest
 from harness.interleaving import interleavings
 from harness.log.stations import Stations
 from harness.log.workload import exact
+from oddspan.log import node as nodes
 from oddspan.log import queue as queues
 from oddspan.log.draft import draft_of
 from oddspan.log.order import End
@@ -40,3 +41,16 @@ def test_a_page_of_pending_rounds_is_from_before_or_after_a_change(
     for results in interleavings(prepare):
         page, _ = results[::order]
         assert page in ([exact(tick) for tick in ticks] for ticks in (QUEUED, after))
+
+
+@pytest.mark.parametrize("interrupted", ["reader", "writer"])
+def test_pending_rounds_are_dated_from_the_end_of_the_log_that_they_follow(monkeypatch, interrupted):
+    monkeypatch.setattr(nodes, "foreseen", lambda end, forecast, *_: (end.rounds, forecast[0].number))
+    node, (save, _) = Stations().machines["a"].replica_node, CHANGES["a round is saved"]
+    order = 1 if interrupted == "reader" else -1
+
+    def prepare():
+        queue = queues.Queue([DRAFTS[0], DRAFTS[1]], End())
+        return (lambda: node.pending(0, 9, queue), lambda: save(queue))[::order]
+
+    assert {results[::order][0] for results in interleavings(prepare)} <= {(0, 0), (1, 1)}

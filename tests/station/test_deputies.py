@@ -5,6 +5,7 @@ from unittest.mock import patch
 
 import pytest
 
+from harness.interleaving import interleavings
 from harness.log.stores import no_file_may_grow
 from harness.processes import until
 from harness.sites import random_site
@@ -158,3 +159,17 @@ def test_scattered_outages_get_their_deputies_a_hundred_in_each_round(fleet):
     deputies, even = Deputies(), dict.fromkeys(range(0, 500, 2), Custody(0))
     rounds = (mandates(deputies, fleet, number, even).values() for number in range(3))
     assert [sum(len(each.adopted_meshes) for each in said) for said in rounds] == [100, 200, 250]
+
+
+def test_a_reader_of_a_damaged_deposit_cannot_discard_the_one_that_replaces_it(site):
+    def prepare():
+        mandates(deputies := Deputies(), site, 0, {0: Custody(0, deposit(0, 0))})
+        deputies._latest[0].links.data = None
+        read.append(deputies)
+        return lambda: deputies.holding(0), lambda: mandates(
+            deputies, site, 1, {0: Custody(1, deposit(0, 1))}
+        )
+
+    read = []
+    for _ in interleavings(prepare):
+        assert not mandates(read[-1], site, 2, {0: Custody(1)})[0].lacking

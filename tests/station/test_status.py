@@ -8,6 +8,7 @@ from harness.sites import random_site
 from oddspan.launch.ports import Ports
 from oddspan.log.status import ReplicaStatus
 from oddspan.station.backend import StationBackend
+from oddspan.station.port_status import PortStatus
 from oddspan.station.unqueued import UnqueuedVerdicts
 
 
@@ -51,9 +52,7 @@ def test_damage_and_threads_that_hang_are_stalls(disk_s, port_server_s, damage, 
     backend = StationBackend(
         SimpleNamespace(replica_node=replica_node, busy_s=disk_s, revisions=revisions),
         SimpleNamespace(
-            port_server=SimpleNamespace(
-                standstill=None, feed_standstill=None, intake=SimpleNamespace(fed=None)
-            ),
+            status=PortStatus(None, None, None, (), 0, {}, (), True, (), None),
             busy_s=port_server_s,
             unqueued=UnqueuedVerdicts(),
         ),

@@ -169,7 +169,7 @@ class Backend(Protocol):
     def recorded(self) -> bool:
         """Whether the sensors keep histories. For any thread."""
 
-    def offers(self) -> list[Fetched] | None:
+    def offers(self) -> Sequence[Fetched] | None:
         """What each gateway has fetched from them. None in a `run`, whose port server saves that itself."""
 
     def set_wants(self, wants: dict[int, Wants]) -> None:

@@ -1,7 +1,7 @@
 """What is fetched from sensors' histories, within which budgets, and what is still lacking. No I/O."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from itertools import chain, islice
 from typing import Final
 
@@ -180,7 +180,7 @@ class Fetches:
                 if not (is_fresh or self.spent(HISTORY, cause, round, site, share)):
                     yield replace(self.history_request(sensor, round, site, newest), cause=cause, alarm=alarm)
 
-    def pieces(self, offers: list[Fetched], newest: int, site: Site) -> list[Pieces]:
+    def pieces(self, offers: Sequence[Fetched], newest: int, site: Site) -> list[Pieces]:
         """What the gateways offer and the log lacks."""
         found = []
         for name, lacking in self._lacking.items():

@@ -197,7 +197,7 @@ class ReplicaNode:
     def pending(self, first: int, limit: int, queue: Queue | None = None) -> list[Decision]:
         """The first `limit` pending rounds from the forecast number `first` on. For any thread."""
         queue = queue or self._queue
-        return foreseen(queue.end, queue.forecast, first, limit, self._calendar, partial(self._whole, queue))
+        return foreseen(*queue.outlook, first, limit, self._calendar, partial(self._whole, queue))
 
     def pending_late(
         self, first: int, limit: int, queue: Queue | None = None

@@ -46,7 +46,9 @@ class Queue:
         self._settled: list[int] = []
         self.end = end
         self.forecast: list[Numbered] = []
-        """The rounds that they would make if no other station had any. Any thread may read it."""
+        """The rounds that they would make if no other station had any."""
+        self.outlook = end, self.forecast
+        """The two above as of one moment, for any thread. That list only grows."""
         self.late: list[Numbered] = []
         """The verdicts that would be late instead, each with the number of the round that comes next."""
         self.recounts = -1
@@ -78,6 +80,7 @@ class Queue:
             dict(self._bodies),
         )
         other.forecast, other.late, other._unstored = list(self.forecast), list(self.late), []
+        other.outlook = other.end, other.forecast
         return other
 
     def add(self, draft: Draft) -> None:
@@ -171,9 +174,9 @@ class Queue:
         rest = self.forecast[max(len(self.forecast) - len(self.drafts), 0) :]
         first = next(iter(self.drafts.values()), None)
         if first is None:
-            self.forecast, self.late = [], []
+            self._foresee([], [])
         elif len(rest) == len(self.drafts) and rest[0] == next(ordered(self.end, [Offer((first,))])):
-            self.forecast, self.late = rest, []
+            self._foresee(rest, [])
         else:
             self._recount()
 
@@ -184,5 +187,8 @@ class Queue:
                 forecast.append(Numbered(number, draft))
             elif draft.is_verdict:
                 late.append(Numbered(forecast[-1].number + 1 if forecast else self.end.rounds, draft))
-        self.forecast, self.late = forecast, late
+        self._foresee(forecast, late)
         self.recounts += 1
+
+    def _foresee(self, forecast: list[Numbered], late: list[Numbered]) -> None:
+        self.forecast, self.late, self.outlook = forecast, late, (self.end, forecast)

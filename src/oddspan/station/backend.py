@@ -21,7 +21,9 @@ from oddspan.api.times import iso
 from oddspan.log.decision import Decision, time_of
 from oddspan.log.membership import Membership
 from oddspan.log.notes import OPENING
+from oddspan.log.queue import Queue
 from oddspan.log.record import Note, RoundRecord
+from oddspan.log.status import ReplicaStatus
 from oddspan.net.config import Address, Cluster
 from oddspan.net.keys import token_for
 from oddspan.protocol.health import HostHealth
@@ -76,6 +78,10 @@ def note_downloads(pair: ReplicaThread, site: Site) -> None:
         pair.replica_node.submit(hashlib.sha256(note_of(download)).hexdigest(), note_of(download))
 
 
+def _pending_count(status: ReplicaStatus, unqueued: Queue | None) -> int:
+    return len(unqueued.drafts) if unqueued else status.pending
+
+
 class StationBackend:
     def __init__(
         self,
@@ -119,17 +125,17 @@ class StationBackend:
         return await asyncio.wrap_future(saved)
 
     def status(self) -> Status:
-        status = self._replica_node.status
+        status, port = self._replica_node.status, self._port_thread.status
         hung = "its disk does not answer" if self._pair.busy_s > HUNG_S else None
-        port = None if status.is_copy else self._port_thread.port_server  # No gateway connects to a copy.
-        standstill = self._port_thread_hung or (port.standstill if port else None)
+        if status.is_copy:  # No gateway connects to a copy.
+            port = port._replace(standstill=None, feed_standstill=None)
+        standstill = self._port_thread_hung or port.standstill
         stalls: dict[Part, str | None] = {
             "log": hung or (status.reason if status.stalled else status.damage),
             "rounds": standstill,
         }
         if len(troubles := self._troubles()) > MOST_TROUBLES:
             troubles[MOST_TROUBLES:] = [f"{len(troubles) - MOST_TROUBLES:,} more peers are refused"]
-        of_feed = fed.warning if (fed := self._port_thread.port_server.intake.fed) else None
         members, disk = status.members or Membership(()), self._space.space
         if status.left_out_for:
             troubles.append(
@@ -139,6 +145,7 @@ class StationBackend:
             troubles.append(f"if {status.awaiting[0]} is gone, see `oddspan go-on-without`")
         if disk and disk.is_low:
             troubles.append(disk.warning)
+        warnings = self._pair.revisions.warning, port.feed_warning, *troubles
         return Status(
             name=status.name,
             leader=status.leader,
@@ -148,17 +155,17 @@ class StationBackend:
             serving=status.serving,
             log=status.identity.log if status.identity else None,
             term=status.term,
-            pending=self._pending_count,
+            pending=_pending_count(status, self._port_thread.unqueued.queue),
             notes=status.notes,
             late=status.late,
             fed=status.fed,
             last_fed=iso(status.last_fed.time_ms) if status.last_fed else None,
-            feed_standstill=port.feed_standstill if port else None,
+            feed_standstill=port.feed_standstill,
             awaiting=status.awaiting,
             reason=hung or status.reason or standstill,
-            warning="; ".join(filter(None, (self._pair.revisions.warning, of_feed, *troubles))) or None,
+            warning="; ".join(filter(None, warnings)) or None,
             stalls={part: cause for part, cause in stalls.items() if cause},
-            undeclared=tuple(fed.undeclared) if fed else (),
+            undeclared=port.undeclared,
             stale=status.stale,
             stations=members.stations,
             left_out=members.left_out or None,
@@ -166,18 +173,17 @@ class StationBackend:
         )
 
     def set_wanted(self, wanted: Wanted) -> None:
-        self._port_thread.port_server.set_wanted(wanted)
+        self._port_thread.wanted = wanted
 
     @property
     def recorded(self) -> bool:
-        return self._port_thread.port_server.fetch_dispatcher.recorded
+        return self._port_thread.status.recorded
 
-    def offers(self) -> list[Fetched] | None:
-        fetch_dispatcher = self._port_thread.port_server.fetch_dispatcher
-        return None if fetch_dispatcher.lockstep else [*fetch_dispatcher.offers.values()]
+    def offers(self) -> Sequence[Fetched] | None:
+        return self._port_thread.status.offers
 
     def set_wants(self, wants: dict[int, Wants]) -> None:
-        self._port_thread.port_server.fetch_dispatcher.wants = wants
+        self._port_thread.wants = wants
 
     def set_fit(self, fit: bool) -> None:
         self._replica_node.set_fit(fit and not self._port_thread_hung)
@@ -218,27 +224,20 @@ class StationBackend:
         return self._replica_node.reader.fed(after, limit)
 
     def borrowed(self, seal: bytes) -> History | None:
-        return self._port_thread.port_server.config.borrowed.get(seal)
+        return self._port_thread.status.borrowed.get(seal)
 
     def recounts(self) -> int:
         queue = self._port_thread.unqueued.queue
         return queue.recounts if queue else self._replica_node.status.recounts
 
-    @property
-    def _pending_count(self) -> int:
-        queue = self._port_thread.unqueued.queue
-        return len(queue.drafts) if queue else self._replica_node.status.pending
-
     def first_unsaved(self) -> int:
-        return 0 if self._pair.caught_up else self._port_thread.port_server.first_new
+        return 0 if self._pair.caught_up else self._port_thread.status.first_new
 
     async def pending(self, limit: int, first: int = 0) -> Sequence[Decision]:
-        if not self._pending_count:
+        status, queue = self._replica_node.status, self._port_thread.unqueued.queue
+        if not _pending_count(status, queue):
             return []
-        first = max(first, self._replica_node.status.rounds)
-        return await asyncio.to_thread(
-            self._replica_node.pending, first, limit, self._port_thread.unqueued.queue
-        )
+        return await asyncio.to_thread(self._replica_node.pending, max(first, status.rounds), limit, queue)
 
     async def pending_late(self, limit: int, first: int) -> Sequence[LateVerdict | None]:
         late = await asyncio.to_thread(
@@ -286,7 +285,7 @@ class StationBackend:
         return self._clocks.error_s()
 
     def health(self) -> Sequence[HostHealth]:
-        return list(self._port_thread.port_server.peers.health.values())
+        return self._port_thread.status.health
 
     async def holdings(self, meshes: Sequence[int]) -> dict[int, Holding]:
         return await self._deposit_exchange.holdings(meshes)

@@ -24,7 +24,7 @@ class ConfigSync:
         self.judged = 0
         """The revision of the last saved round."""
         self.borrowed: dict[bytes, History] = {}
-        """By seal, the revisions under which it has withheld verdicts. Any thread may read it."""
+        """By seal, the revisions under which it has withheld verdicts."""
         self.conducts = self.stands_in = False
         """It stands in if it conducts without leading."""
         self._peers, self._conductor = peers, conductor

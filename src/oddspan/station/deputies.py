@@ -70,7 +70,7 @@ class Deputies:
             links = Spilled(deposit.links)
             if row >= _RESIDENT_GATEWAYS:
                 self._spill.move(links)
-        elif deposit and last and last.deposit.base == deposit.base:
+        elif deposit and last and not last.links.is_lost and last.deposit.base == deposit.base:
             links = last.links
         else:
             return
@@ -83,16 +83,12 @@ class Deputies:
 
     def _whole(self, mesh: int) -> Deposit | None:
         """If its links cannot be read, its gateway is asked for them again."""
-        if not (held := self._deposits.get(mesh)):
-            return None
-        if links := self._spill.read(held.links):
+        if (held := self._deposits.get(mesh)) and (links := self._spill.read(held.links)):
             return structs.replace(held.deposit, links=links)
-        if self._latest.get(held.deposit.gateway) is held:
-            self._latest.pop(held.deposit.gateway, None)
         return None
 
     def holding(self, mesh: int) -> Holding:
-        """For any thread that may wait for the disk."""
+        """For any thread that may wait for the disk. It changes nothing here."""
         deposit, own = self._whole(mesh), self._answered.get(mesh)
         current = deposit is not None and self._answered[deposit.gateway][1].deposited == deposit.round
         return Holding(deposit, own[0] if own else -1, current)
@@ -113,7 +109,8 @@ class Deputies:
         news = [mesh for mesh in (row, *adopted_meshes) if mesh in held and held[mesh].deposit.gateway != row]
         deposits = {mesh: whole for mesh in (*news, *custody.wants) if (whole := self._whole(mesh))}
         latest = self._latest.get(row)
-        return Mandate(adopted_meshes, deposits, not latest or latest.deposit.round != custody.deposited)
+        is_held = latest and not latest.links.is_lost and latest.deposit.round == custody.deposited
+        return Mandate(adopted_meshes, deposits, not is_held)
 
     def _name(self, number: int, site: Site, up: Set[int]) -> dict[int, list[int]]:
         """An adopted mesh stays with whoever has served it last. One beyond another adopted mesh goes with

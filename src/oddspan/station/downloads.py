@@ -131,7 +131,7 @@ class Placer:
         self.placing: Placing | None = None
         """What the hosts play, or else what the log has placed."""
         self.standstill: str | None = None
-        """Why the hosts wait, if they all do. Any thread may read it."""
+        """Why the hosts wait, if they all do."""
         self.without_temperatures: set[int] = set()
         """The hosts that have said so, when they last played."""
         self._hosts = hosts

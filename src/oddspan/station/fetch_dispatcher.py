@@ -18,8 +18,6 @@ from oddspan.station.setup import follows_revisions
 
 
 class FetchDispatcher:
-    """Any thread may set `wants`, and read `offers` and `recorded`."""
-
     def __init__(self, protocol: Protocol, lockstep: bool) -> None:
         self.lockstep = lockstep
         """It then decides itself what to fetch, or the wall clock would say in which round that begins."""

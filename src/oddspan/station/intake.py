@@ -63,7 +63,7 @@ class Intake:
     def __init__(self, config: ConfigSync, beside: bool = False) -> None:
         self._beside, self._fed_notes = beside, list[int]()
         self.fed: Fed | None = None
-        """The last report, while a feed is connected. Any thread may read it."""
+        """The last report, while a feed is connected."""
         self.receipt: Receipt | None = None
         self.clock_error_s = 0.0
         """How far this machine's clock is ahead of the other stations'. A feed may share it."""

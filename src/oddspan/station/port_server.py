@@ -11,7 +11,6 @@ from typing import Any, Final
 from msgspec import structs
 
 from oddspan.api.backend import Wanted
-from oddspan.api.holdings import Holding
 from oddspan.errors import DecodeError
 from oddspan.log.decision import Decision
 from oddspan.log.membership import SEATS
@@ -26,6 +25,7 @@ from oddspan.protocol.messages import (
     StationToGateway,
     Words,
 )
+from oddspan.protocol.wire import Wants
 from oddspan.settings.limits import MAX_ROUNDS
 from oddspan.site.history import History
 from oddspan.site.model import Site
@@ -36,6 +36,7 @@ from oddspan.station.intake import Intake
 from oddspan.station.median_intake import MedianIntake
 from oddspan.station.pacing import Pacer
 from oddspan.station.peers import LogView, Peers
+from oddspan.station.port_status import PortStatus
 from oddspan.station.setup import settings_for
 from oddspan.station.slack import Slack
 from oddspan.station.succession import Succession
@@ -54,7 +55,7 @@ class PortServer:
     def __init__(self, cluster: Cluster, site: Site, station: str = "") -> None:
         self.log_view = LogView()
         self.first_new = ENDLESS_ROUNDS
-        """Earlier rounds may have been saved before this port server was made. Any thread may read it."""
+        """Earlier rounds may have been saved before this port server was made."""
         self.report_type = GatewayToStation if cluster.gateways else HostToStation
         settings = settings_for(site, cluster.protocol)
         history = History.played(site) if cluster.lockstep else History.begin(site)
@@ -86,15 +87,29 @@ class PortServer:
         self._missed = 0
         """How many rounds the hosts had begun when it first heard them."""
         self._in_the_dark = False
-        """As of the last `judge`. No other thread may ask the clock, whose sets change under it."""
+        """As of the last `judge`."""
 
     @property
     def gateways_up(self) -> int:
         return len(self.peers.reached & self.peers.used)
 
+    def status(self) -> PortStatus:
+        fed, fetches = self.intake.fed, self.fetch_dispatcher
+        return PortStatus(
+            standstill=self.standstill,
+            feed_standstill=self._feed_standstill,
+            feed_warning=fed.warning if fed else None,
+            undeclared=tuple(fed.undeclared) if fed else (),
+            first_new=self.first_new,
+            borrowed=dict(self.config.borrowed),
+            health=tuple(self.peers.health.values()),
+            recorded=fetches.recorded,
+            offers=None if fetches.lockstep else tuple(fetches.offers.values()),
+            holding=self._conductor.deputies.holding,
+        )
+
     @property
     def standstill(self) -> str | None:
-        """Why no round is made, if the peers are the cause. Any thread may ask."""
         if self._turns:
             return None
         if (fed := self.intake.fed) and not self._cluster.feed:
@@ -112,22 +127,17 @@ class PortServer:
         return None
 
     @property
-    def feed_standstill(self) -> str | None:
-        """The same for the fed channels beside the mesh."""
+    def _feed_standstill(self) -> str | None:
         if not self.config.logged.site.settings.has_fed_channels:
             return None
         if not self._cluster.feed:
             return "the site has fed channels, but this station's cluster file lacks feed = true"
         return fed.standstill if (fed := self.intake.fed) else "no feed reaches this station"
 
-    def set_wanted(self, wanted: Wanted) -> None:
-        """Any thread may call this. In lockstep the wall clock would decide in which round it counts."""
+    def want(self, wanted: Wanted | None, wants: dict[int, Wants]) -> None:
+        """What to watch and to fetch. In lockstep the wall clock would decide in which round that counts."""
         if not self._turns:
-            self._conductor.wanted = wanted
-
-    def holding(self, mesh: int) -> Holding:
-        """Any thread may ask."""
-        return self._conductor.deputies.holding(mesh)
+            self._conductor.wanted, self.fetch_dispatcher.wants = wanted, wants
 
     # From the log
 

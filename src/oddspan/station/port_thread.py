@@ -1,4 +1,7 @@
-"""A station's port server on its own thread, between the gateway port and the replica node."""
+"""A station's port server on its own thread, between the gateway port and the replica node.
+
+No other thread touches the port server. They read `status`, and set `wanted` and `wants` for the next step.
+"""
 
 import asyncio
 import math
@@ -14,6 +17,7 @@ from typing import Final
 import msgspec
 from msgspec import structs
 
+from oddspan.api.backend import Wanted
 from oddspan.errors import DecodeError
 from oddspan.log.calendar import Sighting, Sightings
 from oddspan.log.decision import Decision
@@ -25,6 +29,7 @@ from oddspan.protocol.hostlink import StationToHost
 from oddspan.protocol.messages import LAST_RESORT, GatewayToStation, StationToGateway, stage
 from oddspan.protocol.names import FIRST_CLOCK, RoundName
 from oddspan.protocol.revisions import FROM_THE_START, LENDING_S, beginning
+from oddspan.protocol.wire import Wants
 from oddspan.runtime.steady import steady_s
 from oddspan.settings.limits import MAX_ROUNDS
 from oddspan.site.model import Site
@@ -49,6 +54,9 @@ class PortThread(Worker):
         self._batched = is_crowded(cluster)
         super().__init__("port", TICK_S)
         self.port_server = PortServer(cluster, site, pair.replica_node.status.name)
+        self.status = self.port_server.status()
+        self.wanted: Wanted | None = None
+        self.wants: dict[int, Wants] = {}
         self.unqueued = UnqueuedVerdicts()
         self._connected: set[str] = set()
         self.handler = Handler(self.port_server.report_type, self._receive, self._connected.add, self._down)
@@ -203,6 +211,7 @@ class PortThread(Worker):
             asking, self._asking = self._asking, []
             return partial(self._answer, asking, []) if asking else None
         port_server, status = self.port_server, replica_node.status
+        port_server.want(self.wanted, self.wants)
         if has_log:
             port_server.placer.follow(replica_node.reader, status)
         self._follow_log(status)
@@ -222,6 +231,7 @@ class PortThread(Worker):
             port_server.intake.answer(replica_node.reader, status)
         port_server.peers.connected = len(self._connected) - (FEED in self._connected)
         decisions, make_replies = port_server.judge(steady_s())
+        self.status = port_server.status()  # Before anyone can see a verdict that it must explain.
         replica_node.set_gateways(port_server.gateways_up, port_server.clock.unplayed)
         if has_log:
             self._hand_on(decisions, status, now_s)

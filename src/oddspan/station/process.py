@@ -118,7 +118,7 @@ async def _serve(cluster: Cluster, name: str, folder: Path, listen: Address | No
 
         port_server, options = PortThread(cluster, site, pair), web_options(cluster, name, folder, urls)
         handlers |= port_server.handlers
-        deposit_exchange.own = lambda mesh: port_server.port_server.holding(mesh)
+        deposit_exchange.own = lambda mesh: port_server.status.holding(mesh)
         parts += [
             port_server.run,
             lambda endpoint: space.run(folder, lambda: pair.replica_node.status.rounds * site.round_seconds),

@@ -22,6 +22,8 @@ class Spilled:
         self.data: bytes | None = data
         self.row: int | None = None
         self.checksum = 0
+        self.is_lost = False
+        """A read has failed."""
 
 
 class SpillFile:
@@ -49,6 +51,7 @@ class SpillFile:
             for (found,) in rows.fetchall():
                 if isinstance(found, bytes) and zlib.crc32(found) == value.checksum:
                     return found
+        value.is_lost = True
         return None
 
     def _write(self, waiting: weakref.ref[Spilled]) -> None:

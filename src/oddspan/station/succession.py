@@ -27,7 +27,7 @@ class Succession:
 
     def __init__(self, history: History, settings: Settings, lockstep: bool) -> None:
         self.wanted: Wanted | None = None
-        """For the watch list. Any thread may set it."""
+        """For the watch list."""
         self.fetch_dispatcher = FetchDispatcher(settings.protocol, lockstep)
         self.alarms = LockstepAlarms() if lockstep and settings.protocol != "classic" else None
         self.answered = 0

@@ -29,7 +29,7 @@ REST_ROUNDS: Final = 4
 class Watcher:
     def __init__(self, site: Site) -> None:
         self.told: Wanted | None = None
-        """From the saved alarms and pins; any thread may set it."""
+        """From the saved alarms and pins."""
         self.alarms: LockstepAlarms | None = None
         """Asked where nobody tells it."""
         self._has_reviewed = False
