@@ -14,6 +14,7 @@ from harness.log.faults import simulate
 from harness.log.stations import BrokenPromise
 from oddspan.log import node
 from oddspan.log.replica import Replica
+from oddspan.log.trust import Trust
 
 
 def sound(seeds, simulate):
@@ -36,7 +37,7 @@ def sound(seeds, simulate):
 
 def buggy(seeds, simulate):
     for name, bug in vars(planted).items():
-        if getattr(bug, "__module__", None) == planted.__name__:
+        if getattr(bug, "__module__", None) == planted.__name__ and not issubclass(bug, Trust):
             replica, replica_node = (bug, node.ReplicaNode) if issubclass(bug, Replica) else (Replica, bug)
             caught = []
             for seed in seeds:

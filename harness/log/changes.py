@@ -3,6 +3,7 @@
 from harness.log.faults import RECOVERY_S, Faults
 from harness.log.stations import BrokenPromise, Stations
 from harness.log.workload import Rounds
+from oddspan.log.membership import last_membership
 from oddspan.log.node import ReplicaNode
 
 MACHINES, COPY = "abcd", "e"
@@ -72,7 +73,14 @@ class Changes(Faults):
         return False
 
     def _lose(self, name, how, *details):
-        return False if self._waivers else super()._lose(name, how, *details)
+        """A new station's empty disk counts as lost data, as nobody can tell it from an emptied one."""
+        stations = self.stations
+        states = {each: stations.machines[each].disk.synced.state for each in MACHINES}
+        proposed = (last_membership(state.proposal.records) for state in states.values() if state.proposal)
+        seated = {each for members in (stations.members, *proposed) if members for each in members.stations}
+        if self._waivers or any(states[each].lost for each in seated - {name}):
+            return False
+        return super()._lose(name, how, *details)
 
     def finish(self):
         """The last edit must keep the two that vote, and reach every machine."""

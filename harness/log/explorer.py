@@ -7,9 +7,16 @@ or never. A few reports may also be held back, to arrive any number of times at 
 modelled, as no rule depends on one. Resigning is left out too: it only takes moves away until the next
 campaign, which is allowed here from any role.
 
-In every state, all stations have saved beginnings of one log, and each record of it is on the disks of two
-of its present voters, less one for a station that has lost data and not caught up. A station that an operator
-has replaced by the one that was left out counts as such, until it has caught up with a later membership.
+With `choosing`, a station on an empty disk first takes a log from any peer, a copy too, by the real `Trust`.
+
+In every state, all stations have saved beginnings of one log, however many disks were emptied. Unless two
+stations have lost data and not caught up, each record of it is on the disks of two of its present voters,
+less one for such a station. And wherever `replace-station` would say that nothing is lost, those that it has
+heard hold the whole log.
+
+An operator may replace a voter by the station that was left out. That one then counts as a holder, until the
+voter has caught up with a later membership. The runbook forbids an old copy of a disk meanwhile, so the
+explorer tries only empty disks and backups then, which say what they are.
 
 One reduction keeps the count down. An echo is read only by a station that is recovering or campaigning, and
 only to compare it with its present stamp, so echoes that can never again match are blanked.
@@ -18,12 +25,18 @@ only to compare it with its present stamp, so echoes that can never again match 
 from collections import deque
 from dataclasses import dataclass
 from functools import cache
-from itertools import permutations, product
+from itertools import combinations, permutations, product
 from typing import NamedTuple
 
+from msgspec import structs
+
+from oddspan.log.disks import Disks
 from oddspan.log.membership import Membership, last_membership
-from oddspan.log.record import LogHead, Note
-from oddspan.log.replica import FIRST_TERM, Replica, Role, State
+from oddspan.log.messages import Heartbeat
+from oddspan.log.prospect import Prospect
+from oddspan.log.record import Identity, LogHead, Note
+from oddspan.log.replica import FIRST_TERM, Replica, ReplicaReport, Role, State
+from oddspan.log.trust import Trust
 
 NAMES = "abcd"
 PAIR = Membership(("a", "b", "c"), left_out="c")
@@ -38,6 +51,8 @@ class Bounds:
     """With the station's own disk."""
     wipes: int = 0
     rollbacks: int = 0
+    backups: bool = False
+    """An old disk is a backup, which says that it has lost data."""
     held: int = 0
     """Reports that are delayed past a change of their sender."""
     lost_at_once: int = 1
@@ -48,6 +63,9 @@ class Bounds:
     """A membership that all have saved at the beginning."""
     led: bool = False
     """The first station leads at the beginning, which saves a campaign."""
+    choosing: bool = False
+    founders: int = 3
+    """A further station is a copy, until a change of membership seats it."""
 
 
 class Violation(AssertionError):
@@ -62,6 +80,7 @@ class _Local(NamedTuple):
     echoes: tuple
     answers: tuple
     waiver: object = None
+    has_log: bool = True
 
 
 class _Left(NamedTuple):
@@ -100,17 +119,20 @@ class _Table(list):
 
 
 class Explorer:
-    def __init__(self, bounds, replica=Replica, reduce=True):
-        self.bounds, self._class, self._reduce = bounds, replica, reduce
+    def __init__(self, bounds, replica=Replica, reduce=True, trust=Trust):
+        self.bounds, self._class, self._reduce, self._trust = bounds, replica, reduce, trust
         self._locals, self._reports, self._logs, self._disks = _Table(), _Table(), _Table(), _Table()
         self.transitions = 0
         self.longest_log = 0
         self.memberships = set()
         """The seats and the station left out of each that was saved."""
         self._names = NAMES[: bounds.stations]
-        self._founders = tuple(self._names[:3])
+        self._founders = tuple(self._names[: bounds.founders])
+        self._identity = Identity("log", 0, "site", self._founders)
+        self._origin = LogHead.origin(self._identity)
         for name in (
             "_act",
+            "_loses_nothing",
             "_report",
             "_blank_echo",
             "_waits_for",
@@ -127,8 +149,8 @@ class Explorer:
     def run(self):
         """The number of states. Raises Violation with a shortest path to a bad one."""
         b = self.bounds
-        begun = (b.first.note(LogHead()),) if b.first else ()
-        state = State(FIRST_TERM * b.led).after(begun)
+        begun = (b.first.note(self._origin),) if b.first else ()
+        state = State(FIRST_TERM * b.led, self._origin).after(begun)
         roles = [Role.LEADER if b.led and index == 0 else Role.FOLLOWER for index in range(b.stations)]
         stations = tuple(
             self._locals.number(_Local(index, state, role, index, (), ())) for index, role in enumerate(roles)
@@ -148,8 +170,10 @@ class Explorer:
         return len(parents)
 
     def _moves(self, world):
-        stations, log, lost, held, copy, left, _ = world
+        (stations, log, lost, held, copy, left, _), b = world, self.bounds
         for sender, receiver in permutations(range(len(stations)), 2):
+            if not self._locals[stations[sender]].has_log:
+                continue
             letter = (sender, receiver, self._report(stations[sender], receiver))
             yield ("deliver", sender, receiver), self._after(world, receiver, ("receive", sender, letter[2]))
             if len(held) < self.bounds.held and letter not in held:
@@ -161,7 +185,7 @@ class Explorer:
             )
         for index, local in enumerate(stations):
             known = self._locals[local]
-            if known.state.saved.size < len(self._logs[log]):
+            if known.has_log and known.state.saved.size < len(self._logs[log]):
                 yield ("learn", index), self._after(world, index, ("learn", log))
             for bodies in self._proposals(local):
                 yield ("propose", index, bodies), self._after(world, index, ("propose", bodies))
@@ -179,17 +203,17 @@ class Explorer:
             if left.waivers:
                 yield from self._waive(world.spending("waivers"), index)
             if left.rollbacks and copy is None:
-                yield ("copy disk", index), world._replace(copy=(index, self._disk(local)))
+                yield ("copy disk", index), world._replace(copy=(index, self._disk(local, b.backups)))
             if left.wipes or (copy and copy[0] == index):
                 yield from self._lose(world._replace(lost=tuple(sorted({*lost, index}))), index)
 
     def _lose(self, world, index):
-        if len(self._lost(world)) > self.bounds.lost_at_once:
+        if len(world.lost) > self.bounds.lost_at_once:
             return
         if world.left.wipes:
-            empty = self._disks.number(State(lost=True))
-            yield ("wipe", index), self._after(world.spending("wipes"), index, ("restart", empty))
-        if world.copy and world.copy[0] == index:
+            yield ("wipe", index), self._after(world.spending("wipes"), index, ("wipe",))
+        is_allowed = self.bounds.backups or len(self._lost(world)) <= self.bounds.lost_at_once
+        if world.copy and world.copy[0] == index and is_allowed:
             spent = world.spending("rollbacks")._replace(copy=None)
             yield ("roll back", index), self._after(spent, index, ("restart", world.copy[1]))
 
@@ -229,8 +253,10 @@ class Explorer:
         return _World(stations, log, lost, held, copy, left, replaced)
 
     def _act(self, local, action):
-        replica = self._thaw(local)
+        replica, has_log = self._thaw(local), self._locals[local].has_log
         match action:
+            case ("receive", sender, report) if not has_log:
+                has_log = self._choose(replica, NAMES[sender], self._reports[report])
             case ("receive", sender, report):
                 replica.receive(NAMES[sender], self._reports[report])
             case ("learn", log):
@@ -252,12 +278,24 @@ class Explorer:
             case ("restart", disk):
                 start = replica.start + len(NAMES)
                 replica = self._class(replica.name, self._founders, self._disks[disk], start)
+            case ("wipe",):
+                start, has_log = replica.start + len(NAMES), not self.bounds.choosing
+                replica = self._class(replica.name, self._founders, State(0, self._origin, lost=True), start)
         tables = (tuple(sorted(table.items())) for table in (replica.echoes, replica.answers))
-        frozen = _Local(
-            NAMES.index(replica.name), replica.state, replica.role, replica.start, *tables, replica.waiver
-        )
+        index = NAMES.index(replica.name)
+        frozen = _Local(index, replica.state, replica.role, replica.start, *tables, replica.waiver, has_log)
         records = tuple(replica.drain())
         return self._locals.number(frozen), records and (self._logs.number(records),)
+
+    def _choose(self, replica, peer, report):
+        """The choice is made at a later beat, of a station that has no log."""
+        trust, empty = (
+            self._trust(replica, None, Disks(), 0),
+            ReplicaReport(State(), Role.RECOVERING, 0, None),
+        )
+        trust.admits(peer, Heartbeat(self._identity, report), None, 0)
+        trust.admits("another", Heartbeat(None, empty), None, 60)
+        return trust.identity is not None
 
     def _thaw(self, local):
         known = self._locals[local]
@@ -299,8 +337,9 @@ class Explorer:
     def _report(self, local, receiver):
         return self._reports.number(self._thaw(local).report(NAMES[receiver]))
 
-    def _disk(self, local):
-        return self._disks.number(self._locals[local].state)
+    def _disk(self, local, is_backup=False):
+        state = self._locals[local].state
+        return self._disks.number(structs.replace(state, lost=state.lost or is_backup))
 
     def _waits_for(self, local):
         known = self._locals[local]
@@ -321,22 +360,22 @@ class Explorer:
         """The log with whatever part of these records is new. A fork is left for `_fault` to find."""
         old = self._logs[log]
         for record in self._logs[records[0]]:
-            if LogHead().after(old).precedes(record):
+            if self._origin.after(old).precedes(record):
                 old += (record,)
                 if isinstance(record, Note):
                     members = last_membership(old)
                     self.memberships.add((members.seats, members.left_out))
-        self.longest_log = max(self.longest_log, LogHead().after(old).rounds)
+        self.longest_log = max(self.longest_log, self._origin.after(old).rounds)
         return self._logs.number(old)
 
-    def _voters(self, log):
+    def _voters(self, log, is_recalled):
         members = last_membership(self._logs[log]) or Membership(self._founders)
-        return [NAMES.index(name) for name in members.voters]
+        return [NAMES.index(name) for name in (members.stations if is_recalled else members.voters)]
 
     def _holds(self, local, log):
         """How many of the log's records this station has on disk, or None if it has saved something else."""
         state, records = self._locals[local].state, self._logs[log]
-        if LogHead().after(records[: state.saved.size]) != state.saved:
+        if self._origin.after(records[: state.saved.size]) != state.saved:
             return None
         proposed = state.proposal.records if state.proposal else ()
         return state.saved.size + sum(record in records for record in proposed)
@@ -346,13 +385,34 @@ class Explorer:
         holds = [self._holds(local, log) for local in stations]
         if None in holds:
             return f"station {holds.index(None)} has saved another log"
+        if all(self._locals[stations[index]].state.lost for index in world.lost):
+            for index in world.lost:
+                if fault := self._false_comfort(world, index, holds):
+                    return fault
+        if len(world.lost) > 1:
+            return None
         # An operator may replace a station beside one that has lost data, and then only that has the log.
-        unsound = lost if len(lost) <= self.bounds.lost_at_once else world.lost
-        sound = [index for index in self._voters(log) if index not in unsound]
+        unsound = lost if len(lost) <= 1 else world.lost
+        sound = [index for index in self._voters(log, bool(world.replaced)) if index not in unsound]
         holders = sum(holds[index] == len(self._logs[log]) for index in sound)
         if sound and holders < max(2 - len(lost), 1):
             return f"a saved record is on {holders} sound disks of voters"
         return None
+
+    def _false_comfort(self, world, index, holds):
+        """Any of the other stations may be those that answer `replace-station`."""
+        others = [each for each in range(len(holds)) if each != index]
+        for count in range(1, len(others) + 1):
+            for heard in combinations(others, count):
+                if max(holds[each] for each in (index, *heard)) < len(self._logs[world.log]):
+                    disks = tuple((NAMES[each], self._disk(world.stations[each])) for each in heard)
+                    if self._loses_nothing(NAMES[index], self._disk(world.stations[index]), disks):
+                        return f"replacing station {index} beside {heard} is said to lose nothing"
+        return None
+
+    def _loses_nothing(self, name, own, disks):
+        states = {other: self._disks[disk] for other, disk in disks}
+        return not Prospect(name, self._founders, self._disks[own], states).doubts
 
     def _path(self, parents, world):
         events = []

@@ -4,6 +4,7 @@ from msgspec import structs
 
 from oddspan.log.node import ReplicaNode
 from oddspan.log.replica import Replica, Role
+from oddspan.log.trust import Trust
 
 
 class VotesBeforeCatchingUp(Replica):
@@ -100,6 +101,28 @@ class AWaiverCoversAnEmptyDisk(Replica):
 class TheGoneStationStillVotes(Replica):
     def _voters_of(self, members):
         return super()._voters_of(members) | members.voters
+
+
+class NeverAsksTheStationThatIsLeftOut(Replica):
+    """As 0.5.0 did, though a waiver may have recalled it."""
+
+    @property
+    def witnesses(self):
+        return self.members.voters | self.next_members.voters | self._members_after(self.inherited).voters
+
+
+class TakesItsOwnTermForANewLog(Replica):
+    """With `ForgetsTheTermOfItsLog`, as 0.5.0 did."""
+
+    @property
+    def _is_new(self):
+        return self.state.term == 0 and not self.gone
+
+
+class ForgetsTheTermOfItsLog(Trust):
+    def _choose_log(self, peer, beat, now_s):
+        super()._choose_log(peer, beat, now_s)
+        self._replica.state = structs.replace(self._replica.state, term=0)
 
 
 class SkipsASync(ReplicaNode):

@@ -13,9 +13,9 @@ def cluster(tmp_path):
     """Makes stations whose log has a note after every few rounds."""
     made = []
 
-    def make(names, notes=tuple(f"id{number}" for number in range(6))):
+    def make(names, notes=tuple(f"id{number}" for number in range(6)), **options):
         disks = {name: RealDisk(tmp_path / name) for name in names}
-        made.append(stations := Stations(names=names, disks=disks))
+        made.append(stations := Stations(names=names, disks=disks, **options))
         disks["a"].initialise(stations.identity)
         rounds = Rounds(stations, 0.1)
         stations.run(2, rounds)

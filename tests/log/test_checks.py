@@ -7,7 +7,10 @@ from harness.log.changes import simulate_changes
 from harness.log.explorer import PAIR, Bounds, Explorer, Violation
 from harness.log.faults import simulate
 from harness.log.stations import BrokenPromise
-from oddspan.log import node
+from oddspan.log import node, prospect
+
+RECALL_AND_LOSS = Bounds(led=True, campaigns=0, records=0, changes=1, waivers=1, wipes=1, first=PAIR)
+ALL_EMPTY_BESIDE_A_COPY = Bounds(founders=2, led=True, campaigns=0, wipes=2, lost_at_once=2, choosing=True)
 
 
 @pytest.mark.parametrize(
@@ -19,6 +22,7 @@ from oddspan.log import node
         Bounds(rollbacks=1),
         Bounds(stations=2, restarts=1, wipes=1),
         Bounds(stations=2, rollbacks=1, held=1),
+        ALL_EMPTY_BESIDE_A_COPY,
     ],
     ids=str,
 )
@@ -35,8 +39,15 @@ def test_no_order_of_events_loses_or_changes_a_saved_round(bounds):
         Bounds(led=True, campaigns=1, changes=1, rollbacks=1, first=PAIR),
         Bounds(led=True, campaigns=1, changes=1, waivers=1, first=PAIR),
         Bounds(led=True, campaigns=0, changes=2, stations=4),
+        RECALL_AND_LOSS,
     ],
-    ids=["left out and taken in", "an old disk of the pair", "a waiver", "a fourth station"],
+    ids=[
+        "left out and taken in",
+        "an old disk of the pair",
+        "a waiver",
+        "a fourth station",
+        "a waiver and a loss",
+    ],
 )
 def test_no_order_of_events_loses_a_round_as_the_membership_changes(bounds):
     explorer = Explorer(bounds)
@@ -65,11 +76,24 @@ def test_no_order_of_events_loses_a_round_as_the_membership_changes(bounds):
         ),
         (planted.AWaiverCoversAnEmptyDisk, Bounds(led=True, campaigns=0, waivers=1, wipes=1)),
         (planted.TheGoneStationStillVotes, Bounds(led=True, campaigns=1, waivers=1, first=PAIR)),
+        (planted.NeverAsksTheStationThatIsLeftOut, RECALL_AND_LOSS),
     ],
 )
 def test_the_explorer_finds_a_planted_bug(bug, bounds):
     with pytest.raises(Violation):
         Explorer(bounds, bug).run()
+
+
+def test_the_explorer_finds_empty_stations_that_take_a_copys_log_for_a_new_one():
+    bug, trust = planted.TakesItsOwnTermForANewLog, planted.ForgetsTheTermOfItsLog
+    with pytest.raises(Violation):
+        Explorer(ALL_EMPTY_BESIDE_A_COPY, bug, trust=trust).run()
+
+
+def test_the_explorer_finds_a_tool_that_wrongly_says_that_nothing_is_lost(monkeypatch):
+    monkeypatch.setattr(prospect, "Replica", planted.NeverAsksTheStationThatIsLeftOut)
+    with pytest.raises(Violation, match="is said to lose nothing"):
+        Explorer(RECALL_AND_LOSS).run()
 
 
 def test_the_fault_bound_is_tight():

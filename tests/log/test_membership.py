@@ -6,13 +6,15 @@ import pytest
 from msgspec import structs
 
 from harness.log import replacements
+from harness.log.disk import RealDisk
 from harness.log.replacements import lose
-from harness.log.stations import Stations, Weather, settles, statuses
+from harness.log.stations import Machine, Stations, Weather, settles, statuses
 from harness.log.workload import Rounds, exact
 from oddspan.errors import UserError
 from oddspan.log.membership import MEMBERSHIP, last_membership
 from oddspan.log.messages import Fetch
 from oddspan.log.node import ReplicaNode
+from oddspan.log.reader import StoreReader
 from oddspan.log.seating import LEAVE_OUT_S
 from oddspan.log.tools import backup, promote
 from oddspan.log.transfer import LEAST_CHUNK_BYTES, MOST_RETRY_S
@@ -101,10 +103,10 @@ def test_a_station_that_was_left_out_can_stand_in_for_either_as_soon_as_it_serve
     assert saves_again(stations, rounds)
 
 
-@pytest.mark.parametrize("disk", ["empty", "from before the note", "from after the note"])
+@pytest.mark.parametrize("disk", ["from before the note", "from after the note"])
 def test_one_of_the_pair_catches_up_from_the_other_alone(disk):
     stations, rounds = saving(leave_out_s=5)
-    images = {"empty": None, "from before the note": stations.machines["b"].disk.synced}
+    images = {"from before the note": stations.machines["b"].disk.synced}
     stations.kill("c")
     stations.run(9, rounds)
     images["from after the note"] = stations.machines["b"].disk.synced
@@ -112,6 +114,54 @@ def test_one_of_the_pair_catches_up_from_the_other_alone(disk):
     stations.restore("b", images[disk])
     stations.start("b")
     assert saves_again(stations, rounds, 6)
+
+
+def test_one_of_the_pair_on_an_empty_disk_catches_up_once_it_has_heard_the_third_too():
+    stations, rounds = left_out()
+    stations.restore("b")
+    stations.start("b")
+    assert not saves_again(stations, rounds, 20)
+    assert stations.status("b").awaiting == ("c",) and "replace-station" in stations.status("b").reason
+    stations.start("c")
+    assert saves_again(stations, rounds, 6)
+
+
+def recalled(stations, rounds, gone, back):
+    """One of the pair dies, and an operator lets the other go on with the station that was left out."""
+    stations.kill(gone)
+    stations.start(back)
+    stations.run(5, rounds)
+    order(stations, back, gone)
+    stations.lost.add(gone)
+    stations.run(10, rounds)
+    stations.lost.remove(gone)
+    assert stations.members.left_out == gone
+
+
+@pytest.mark.parametrize("disk", ["empty", "a backup"])
+def test_a_lost_disk_beside_the_station_that_was_called_gone_loses_nothing(disk):
+    stations, rounds = left_out()
+    image = stations.machines["a"].disk.synced
+    recalled(stations, rounds, "b", "c")
+    stations.kill("c")
+    backup = replace(image, state=structs.replace(image.state, lost=True))
+    stations.restore("a", backup if disk == "a backup" else None)
+    stations.start("a"), stations.start("b")
+    stations.run(20, rounds)
+    assert not (stations.status("a").serving or stations.status("b").serving)
+    stations.start("c")
+    assert settles(stations, rounds)
+
+
+def test_a_second_order_cannot_recall_a_station_that_has_lost_what_the_first_let_it_save():
+    stations, rounds = left_out()
+    recalled(stations, rounds, "b", "c")
+    stations.kill("a")
+    stations.restore("c")
+    stations.start("b"), stations.start("c")
+    stations.run(6, rounds)
+    with pytest.raises(UserError, match="c has lost data too"):
+        order(stations, "b", "a")
 
 
 def test_a_disk_from_the_time_as_a_pair_waits_for_the_third_that_has_voted_since():
@@ -322,6 +372,21 @@ def with_copy(names="abc"):
     return stations, rounds
 
 
+@pytest.mark.parametrize("names", ["ab", "abc"])
+def test_empty_stations_that_have_heard_one_beat_of_a_copy_do_not_begin_the_log_again(names):
+    stations, rounds = with_copy(names)
+    beats = {name: stations.machines["x"].replica_node._beat(name) for name in names}
+    stations.machines["x"].paused = True
+    for name in names:
+        stations.restore(name)
+    stations.run(1)
+    for name in names:
+        stations.start(name)
+        stations.machines[name].replica_node.receive("x", beats[name])
+    stations.run(10, rounds)
+    assert all("have lost data" in stations.status(name).reason for name in names)
+
+
 def test_a_copy_never_votes_and_never_conducts():
     stations, rounds = with_copy("ab")
     stations.kill("b")
@@ -442,6 +507,49 @@ def test_a_copy_that_holds_rounds_whose_loss_was_accepted_changes_nothing(cluste
     assert stations.duty(stations.leader()).next_round == len(stations.rounds) < rounds.due - 50
     status = stations.status("x")
     assert not (status.serving or status.stale) and "loss was accepted" in status.reason
+
+
+def forget_all_but(stations, folder):
+    """The check of every step knows no loss, so it begins again with this log."""
+    stations.rounds, stations.notes = StoreReader(folder).rounds(0, 9999), StoreReader(folder).notes(0, 9999)
+    stations.members = last_membership(stations.notes)
+
+
+def test_a_replacement_beside_a_silent_third_says_that_rounds_may_be_lost_and_then_goes_on(cluster, tmp_path):
+    stations, rounds = cluster("abc", leave_out_s=5)
+    stations.kill("c")
+    stations.run(9, rounds)
+    lose(stations, tmp_path, "b")
+    stations.run(3)
+    served = stations.rounds
+    with pytest.raises(UserError, match=r"c may hold later rounds.*--accept-loss"):
+        replacements.replace(stations, tmp_path, "b")
+    assert replacements.replace(stations, tmp_path, "b", accept_loss=True)
+    forget_all_but(stations, tmp_path / "b")
+    assert stations.rounds[: len(served)] == served
+    stations.start("b")
+    assert stations.run_until(stations.submit("b", "action").done, 10, rounds) is not None
+    lose(stations, tmp_path, "c")
+    assert replacements.goes_on(stations, rounds) and stations.members.voters == {*"abc"}
+
+
+@pytest.mark.parametrize("first", "abd")
+def test_a_backup_from_before_an_exchange_goes_on_with_the_present_stations(cluster, tmp_path, first):
+    stations, rounds = cluster("abc")
+    backup(tmp_path / "a", tmp_path / "backup")
+    stations.retire("c")
+    stations.machines["d"] = Machine(RealDisk(tmp_path / "d"))
+    stations.edit_files("abd")
+    assert replacements.goes_on(stations, rounds)
+    lose(stations, tmp_path, *"abd")
+    (tmp_path / "backup").rename(tmp_path / "a")
+    stations.heal()
+    stations.run(5)
+    assert "a and b have lost data" in stations.status("a").reason
+    stations.kill(first)
+    assert replacements.replace(stations, tmp_path, first, accept_loss=True)
+    forget_all_but(stations, tmp_path / first)
+    assert replacements.goes_on(stations, rounds) and stations.members.voters == {*"abd"}
 
 
 def test_a_copy_that_was_off_while_every_station_was_exchanged_catches_up():

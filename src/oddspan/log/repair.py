@@ -68,9 +68,11 @@ class Repair:
         self.transfer.scrub(self._replica.state.saved, now_s)
 
     def may_set_aside(self, now_s: float) -> bool:
-        """Emptying a file is a loss of data, so all other voters must be up, and one have a whole copy."""
-        replica, voters = self._replica, self._election.voters
-        backed = voters.keys() >= replica.witnesses - {replica.name} and any(b.sound for b in voters.values())
+        """Emptying a file is a loss of data, so all other members must be up, and one have a whole copy."""
+        replica, election = self._replica, self._election
+        up = {peer for peer, beat in election.linked.items() if beat.report.role is not Role.RECOVERING}
+        others = {*replica.members.stations, *replica.next_members.stations} - {replica.name}
+        backed = up >= others and any(beat.sound for beat in election.voters.values())
         if self.transfer.broken is None or not backed:
             self._backed_s = now_s
         # The waits differ so that two stations do not give up their files together.

@@ -16,7 +16,8 @@ alike.
    an answer, made after this start, from every other voter, and has taken their highest term, their longest
    saved log and their newest proposal. Each promise and acceptance that it may have forgotten was synced by
    the leader or the voter that it was made with, so this restores them all, if nobody else lost data too.
-6. Where two voters *know* that they lost data, rule 5 cannot hold, and neither catches up.
+6. Where two voters *know* that they lost data, rule 5 cannot hold, and neither catches up. Only a new log
+   reaches two empty stations, and only a voter that has lost nothing and knows of no term shows one.
 7. The voters are those of the last `Membership` that a station has saved. A new one is proposed alone, and
    is saved only by two stations that vote both before and after it.
 8. A station that learns of a new membership from another resigns. It may have had no vote meanwhile, and then
@@ -25,6 +26,8 @@ alike.
 10. Until the next membership, a `Waiver` makes one station count as having answered that it has lost data. It
     has no vote, and a station that was left out votes in its place. The membership that says so is saved by
     its own two voters, even if the waiver has ended since it was proposed.
+11. So a station that was left out may have saved records with one voter, unknown to the other. Once a voter
+    has lost data or is gone, every member therefore counts as a voter in rules 5 and 6.
 
 "In answer to" is an echo: a report repeats the last `Stamp` heard from its receiver, and a stamp changes with
 every start and every term.
@@ -220,8 +223,14 @@ class Replica:
     @property
     def witnesses(self) -> frozenset[str]:
         """The stations that between them hold all that was ever promised or saved."""
-        newest = self._newest_proposal(*self.answers.values())
-        return self.members.voters | self._members_after(newest).voters
+        before, after = self.members, self._members_after(self.inherited)
+        voters = before.voters | after.voters
+        return voters.union(before.stations, after.stations) if voters & self._lost else voters
+
+    @property
+    def inherited(self) -> LogProposal | None:
+        """While recovering, the newest proposal that it knows of."""
+        return self._newest_proposal(*self.answers.values())
 
     @property
     def unanswered(self) -> list[str]:
@@ -231,10 +240,19 @@ class Replica:
     @property
     def beyond_bound(self) -> list[str]:
         """While recovering, the stations known to have lost data, if they are too many."""
+        lost = sorted(self.witnesses & self._lost)
+        return lost if len(lost) > 1 and not self._is_new else []
+
+    @property
+    def _lost(self) -> set[str | None]:
         states = self.answers | {self.name: self.state}
-        lost = sorted(self.witnesses & {*(name for name, state in states.items() if state.lost), self.gone})
-        # Before the first term there is nothing to lose: that is how a new log reaches empty stations.
-        return lost if len(lost) > 1 and (self.state.term > 0 or self.gone) else []
+        return {*(name for name, state in states.items() if state.lost), self.gone}
+
+    @property
+    def _is_new(self) -> bool:
+        """A station that has lost data has forgotten its term too, so its own low term proves nothing."""
+        sound = self.witnesses & {self.name, *self.answers} - self._lost
+        return self.state.term == 0 and bool(sound) and not self.gone
 
     def _members_after(self, proposal: LogProposal | None) -> Membership:
         return (proposal and last_membership(proposal.records)) or self.members

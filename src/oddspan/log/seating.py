@@ -75,10 +75,9 @@ class Seating:
             raise UserError(f"two stations must be left, and {other} {trouble(election, other)}")
         if not beat.listed:
             raise UserError(f"{other} runs an earlier release: upgrade it first")
-        waiver = replica.waiver_of(gone, beat.report)
         for name, state in (replica.name, replica.state), (other, beat.report.state):
-            if state.lost and name != waiver.recalled:
+            if state.lost:
                 raise UserError(
                     f"{name} has lost data too, so saved rounds may be missing: see `oddspan replace-station`"
                 )
-        return waiver
+        return replica.waiver_of(gone, beat.report)

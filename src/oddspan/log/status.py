@@ -135,13 +135,21 @@ def _hindrance(
         if len(replica.voters) - len(absent) > 1:
             return [], "forming a pair"
         return absent, f"no pair: {explained(absent)}"
-    if unanswered := replica.unanswered:
-        return unanswered, f"after a start it must hear from every other voter: {explained(unanswered)}"
+    unanswered = replica.unanswered
     if lost := replica.beyond_bound:
-        return [station for station in lost if station != replica.name], (
+        reason = (
             f"{' and '.join(lost)} have lost data, so saved rounds may be missing:"
             " put their folders back, or see `oddspan replace-station`"
         )
+        awaited = sorted({*lost, *unanswered} - {replica.name})
+        return awaited, f"{reason}; {explained(unanswered)}" if unanswered else reason
+    if unanswered == [replica.members.left_out]:
+        return unanswered, (
+            "after a loss of data it must also hear from the station that is left out:"
+            f" {explained(unanswered)}. If that is gone for good, see `oddspan replace-station`"
+        )
+    if unanswered:
+        return unanswered, f"after a start it must hear from every other voter: {explained(unanswered)}"
     saved = replica.state.saved
     ahead = [
         peer

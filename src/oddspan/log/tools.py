@@ -2,7 +2,7 @@
 
 import shutil
 import sqlite3
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import closing, contextmanager
 from dataclasses import dataclass
 from itertools import combinations
@@ -30,9 +30,10 @@ from oddspan.log.disks import Disks
 from oddspan.log.membership import ANOTHER_CLUSTER, Membership
 from oddspan.log.messages import Heartbeat, Offer
 from oddspan.log.order import End, ordered
+from oddspan.log.prospect import Prospect
 from oddspan.log.reader import StoreReader
 from oddspan.log.record import Chain, Identity, LogHead, Note
-from oddspan.log.replica import Replica, Role, State
+from oddspan.log.replica import Role, State
 from oddspan.log.revisions import read_revisions, revision_id
 from oddspan.log.salvage import Ask, Salvage
 from oddspan.log.schema import read_head, set_head
@@ -41,6 +42,7 @@ from oddspan.runtime.files import exclusive
 
 MAX_FAULTS: Final = 20
 _PARTIAL: Final = ".partial-"
+_EMPTY: Final = State(lost=True)
 _PAGE_RECORDS: Final = 4096
 """Read in one transaction. A longer one would keep a running station from trimming its write-ahead log."""
 
@@ -184,32 +186,23 @@ def unproved(survivors: Mapping[str, Heartbeat]) -> list[str]:
 def next_steps(name: str, survivors: Mapping[str, Heartbeat]) -> str:
     """After that station's folder is prepared. Two that have lost data would both go on waiting."""
     steps = f"Start station {name}, and it will copy the rest from the others."
-    if len(lost := sorted(_lost(survivors))) > 1:
+    if lost := _prospect(name, survivors).still_lost:
         steps += f" Nothing is saved until you then stop {' or '.join(lost)}, and replace it too."
     return steps
 
 
-def _lost(survivors: Mapping[str, Heartbeat]) -> list[str]:
-    """One that is left out holds nothing of its own, so it counts only if a voter has lost data too."""
-    lost = [name for name, beat in survivors.items() if beat.report.state.lost]
-    return lost if _witnesses(survivors).intersection(lost) else []
-
-
-def _longest(states: Iterable[State]) -> State:
-    return max(states, key=lambda each: each.saved.size, default=State())
-
-
-def _witnesses(survivors: Mapping[str, Heartbeat]) -> frozenset[str]:
-    states = {name: beat.report.state for name, beat in survivors.items()}
-    founders = next((beat.identity.stations for beat in survivors.values() if beat.identity), tuple(states))
-    replica = Replica("", founders, _longest(states.values()), 0)
-    replica.answers = states
-    return replica.witnesses
+def _prospect(
+    name: str, survivors: Mapping[str, Heartbeat], identity: Identity | None = None, own: State = _EMPTY
+) -> Prospect:
+    identity = identity or next((beat.identity for beat in survivors.values() if beat.identity), None)
+    states = {other: beat.report.state for other, beat in survivors.items()}
+    return Prospect(name, identity.stations if identity else (name, *survivors), own, states)
 
 
 def is_enough(name: str, survivors: Mapping[str, Heartbeat]) -> bool:
-    """Whether these hold all that is saved, so that no other station need answer to replace that one."""
-    return bool(survivors) and not _lost(survivors) and _witnesses(survivors) <= {name, *survivors}
+    """Whether these are all the other voters, and sound, so that a replacement need not meet any more."""
+    prospect, has_log = _prospect(name, survivors), any(beat.identity for beat in survivors.values())
+    return has_log and not prospect.lost and prospect.members.voters.isdisjoint(prospect.silent)
 
 
 def prepare_replacement(
@@ -240,18 +233,17 @@ def prepare_replacement(
                 )
         logs = {str(folder): own} | {name: beat.identity for name, beat in survivors.items()}
         identity = _agreed(logs)
-        latest = _longest([state, *(beat.report.state for beat in survivors.values())])
-        if {*(members := (latest.members or Membership(identity.stations)).stations)}.isdisjoint(
-            (name, *survivors)
-        ):
+        prospect = _prospect(name, survivors, identity, state)
+        if {*(members := prospect.members.stations)}.isdisjoint((name, *survivors)):
             raise UserError(f"this is {ANOTHER_CLUSTER} {', '.join(members)}")
         disks = _merged({str(folder): store.disks()} | {name: beat.disks for name, beat in survivors.items()})
         states = {name: (beat.disks, beat.report.state) for name, beat in survivors.items()}
         for other, held in ({str(folder): (store.disks(), state)} | states).items():
             if disks.gave_up(*held):
                 raise UserError(f"{other} holds rounds whose loss was accepted earlier: empty its folder")
-        lost = _lost(survivors)
-        found = [f"{name} has lost data too" for name in lost]
+        found, lost, silent = prospect.doubts, prospect.lost, prospect.silent
+        if silent and any(beat.pair for beat in survivors.values()):
+            raise UserError(f"rounds are being saved, and {' and '.join(silent)} must answer too")
         if found and not accept_loss:
             most = max(state.saved.rounds, *(beat.report.state.saved.rounds for beat in survivors.values()))
             raise UserError(
@@ -259,17 +251,21 @@ def prepare_replacement(
                 " are at hand. To go on from there, repeat this with --accept-loss"
             )
         state = state if own else State(saved=LogHead.origin(identity), lost=True)
+        state = structs.replace(state, term=prospect.term)
         tips = {name: beat.report.state.saved for name, beat in survivors.items() if beat.identity}
         if ask and tips:
             store.write(Write(identity, state, disks=disks))  # Or half a copy could look like an old backup.
             salvage = Salvage(store, identity, state, tips, ask)
             found += _salvaged(salvage, store, accept_loss)
             state = salvage.state
-        kept = max(each.size for each in (state.saved, *tips.values())) if lost else None
-        disks = disks.replacing(name, *lost, kept=kept).adopted_by(name).claimed_by(name, 0)
+        is_loss = bool(lost or silent)
+        kept = max(each.size for each in (state.saved, *tips.values())) if is_loss else None
+        disks = disks.replacing(name, *lost, *silent, kept=kept).adopted_by(name).claimed_by(name, 0)
         disks = disks.sparing({each: survivors[each].report.start for each in lost})
-        state, unfinished = structs.replace(state, lost=not lost), False if store.unfinished() else None
-        store.write(Write(identity, state, disks=disks, unfinished=unfinished))
+        records = prospect.without_the_silent(state.saved) if silent else []
+        state = structs.replace(state.after(records), lost=not is_loss)
+        unfinished = False if store.unfinished() else None
+        store.write(Write(identity, state, records, disks=disks, unfinished=unfinished))
         return found
 
 
@@ -289,9 +285,9 @@ def promote(
         former = (state.members or Membership(identity.stations)).stations
         confirm(state.saved.rounds, former)
         disks = store.disks().replacing(*{*former, *stations}, kept=state.saved.size)
-        # Two empty voters would not catch up, so a third station is taken in afterwards.
-        others = [other for other in stations if other != name]
-        note = Membership(tuple(stations), "".join(others[1:])).note(state.saved)
+        # Two empty members would not catch up, so the pair adds a third station afterwards.
+        third = [other for other in stations if other != name][1:]
+        note = Membership(tuple("" if each in third else each for each in stations)).note(state.saved)
         promoted = State(max(state.term, 1), state.saved).after([note])
         store.write(Write(identity, promoted, [note], disks=disks.adopted_by(name).claimed_by(name, 0)))
 

@@ -8,7 +8,7 @@ from msgspec import structs
 from oddspan.log.disks import Disks
 from oddspan.log.messages import Heartbeat
 from oddspan.log.record import Identity, LogHead
-from oddspan.log.replica import Replica, Role
+from oddspan.log.replica import Replica, Role, State
 from oddspan.log.transfer import Transfer
 
 log = logging.getLogger(__name__)
@@ -27,7 +27,8 @@ class Trust:
         self.forked: set[tuple[str, int]] = set()
         """Each peer that has saved other rounds, with the start in which it showed that."""
         self._replica, self._name, self._started_s = replica, replica.name, now_s
-        self._logs: dict[str, Identity | None] = {}
+        self._shown: dict[str, Heartbeat] = {}
+        """The last beat of each peer, until it has chosen a log."""
 
     def admits(self, peer: str, beat: Heartbeat, transfer: Transfer, now_s: float) -> bool:
         if self.identity is None:
@@ -46,13 +47,15 @@ class Trust:
 
     def _choose_log(self, peer: str, beat: Heartbeat, now_s: float) -> None:
         """A copy of the wrong one of two logs would make that look like the right one."""
-        self._logs[peer] = beat.identity
-        logs = {each for each in self._logs.values() if each}
-        heard = self._logs.keys() >= {*self._replica.founders} - {self._name} or self.has_met(now_s)
+        self._shown[peer] = beat
+        logs = {each.identity for each in self._shown.values() if each.identity}
+        heard = self._shown.keys() >= {*self._replica.founders} - {self._name} or self.has_met(now_s)
         if heard and len(logs) == 1:
             (self.identity,) = logs
             self._replica.founders = self.identity.stations
-            self._replica.state = structs.replace(self._replica.state, saved=LogHead.origin(self.identity))
+            # Or the log would pass for a new one until that peer's next beat.
+            term = max(each.report.state.term for each in self._shown.values())
+            self._replica.state = State(term, LogHead.origin(self.identity), lost=True)
 
     def _compare_disks(self, theirs: Disks) -> None:
         replica, name, disks = self._replica, self._name, self.disks.merged(theirs)
