@@ -5,7 +5,6 @@ import re
 import shutil
 import socket
 import threading
-import time
 from contextlib import ExitStack, suppress
 
 import httpx
@@ -181,12 +180,7 @@ def impatient(monkeypatch):
 
     An index still gets some seconds, or on a busy machine each alarm might go ahead as in a rebuild.
     """
-
-    def is_behind(alarms):
-        waiting = alarms._indexing._waiting
-        return waiting is not None and time.monotonic() - waiting[0] > 5
-
-    monkeypatch.setattr(indexer.AlarmIndexer, "behind", property(is_behind))
+    monkeypatch.setattr(indexer, "LAG_S", 5)
     monkeypatch.setattr(indexer, "STALL_S", 0.1)
     monkeypatch.setattr(StatusWatch, "TICK_S", 0.02)
     monkeypatch.setattr(webhook, "LAST_RETRY_S", 0.05)

@@ -7,14 +7,16 @@ import pytest
 from msgspec import msgpack
 
 from harness.side_trials import START_MS, trial, two_sided, verdict
-from harness.web.fake import Log, indexed, save_findings, served
+from harness.web.fake import FakeBackend, Log, indexed, save_findings, served
 from harness.web.helpers import eventually
 from harness.web.receiver import hook  # noqa: F401
 from oddspan.alarms.drifts import DriftCheck, StoredDrift
 from oddspan.alarms.notes import ActionStamp, PlanWorks
 from oddspan.alarms.panel import Panel
+from oddspan.api.backend import WebOptions
 from oddspan.history import index
 from oddspan.paging import indexer
+from oddspan.paging.service import Alerting
 
 SOUND = np.full(9, 600.0)
 
@@ -189,3 +191,17 @@ def test_late_verdicts_under_a_revision_that_no_round_has_had_stop_no_alarm(tmp_
     log.save_late(verdict(log.history.sites[then], True, 5, [600] * (9 + then), in_turn=False))
     log.save_late(verdict(log.site, True, 11, [1600, *SOUND]))
     assert events(log) == [("raised", "outlier-19-0"), ("raised", "limit-0.1")]
+
+
+def test_a_leader_without_the_feed_pages_no_standstill_while_it_saves_the_fed_rounds(tmp_path, monkeypatch):
+    monkeypatch.setattr(indexer, "STALL_S", -1)
+    log = Log(two_sided(tmp_path))
+    station = Alerting(FakeBackend(log), WebOptions(tmp_path))
+    log.feed_standstill = "no feed reaches this station"
+    log.save_late(verdict(log.site, True, 0, SOUND))
+    station.watch.refresh()
+    station._pager._follow(station.watch.status)
+    assert not station._pager.outage_of("fed")
+    station._pager._fed_s -= log.site.side(True).round_seconds
+    station._pager._follow(station.watch.status)
+    assert station._pager.outage_of("fed")

@@ -28,7 +28,7 @@ from oddspan.history.index import AlarmIndex
 from oddspan.log.database import StoreError
 from oddspan.paging.alerts import NAME, Alert, Identity, alert_of, outcome_of
 from oddspan.paging.indexer import Delay
-from oddspan.paging.pager import Pager, PagingTurn
+from oddspan.paging.pager import OUTAGES, Outage, Pager, PagingTurn
 from oddspan.paging.receiver import Receiver, Undelivered, in_batches
 from oddspan.runtime.tasks import background
 from oddspan.runtime.trouble import Trouble
@@ -43,7 +43,7 @@ LASTING: Final = timedelta(days=7)
 """An alert that expired while the stations were down would be announced as resolved."""
 RENEWAL: Final = timedelta(hours=1)
 NOT_SAVING: Final = "OddspanNotSaving"
-_FED: Final = {"side": "fed"}
+_LABELS: Final[dict[Outage, dict[str, str]]] = {"fed": {"side": "fed"}, "alarms": {"part": "alarms"}}
 DISK_FILLING: Final = "OddspanDiskFilling"
 LOST: Final = "Lost: the log has no such alarm, as after a restore. Nobody has acknowledged it"
 _ALERTS: Final = "/api/v2/alerts"
@@ -70,8 +70,8 @@ class Alertmanager:
         """What it is known to have had since it started, and when."""
         self._calls: list[Alert] = []
         """This station's own `OddspanNotSaving`, as far as it knows them to be firing."""
-        self._called = set[bool]()
-        """The sides whose standstills it has told of, by whether they are fed."""
+        self._called = set[Outage]()
+        """Those that it has told of."""
         self._ran_s = self._woke_s = self._asked_s = 0.0
         """When it last ran, last came out of a pause, and last began to catch up."""
         self._failing = Delay()
@@ -89,30 +89,32 @@ class Alertmanager:
             while True:
                 status = self._pager.watch.status
                 with suppress(Unavailable, StoreError):
-                    news = await self._news()
+                    news, settled = await self._news()
                     if (self._turn.has_come(news != told) and self.is_up) or time.monotonic() >= due_s:
                         await self._try()
                         told, due_s = news, time.monotonic() + (REFRESH_S if self.is_up else RETRY_S)
+                    if settled and news == told and self.is_up and not self._pager.lacks_alarms:
+                        self._pager.note_told(self, settled)
                 await self._pager.pause(status)
 
-    async def _news(self) -> object:
-        """It differs from the last whenever this station may have something to send."""
-        pager, events = self._pager, None
+    async def _news(self) -> tuple[object, tuple[int, int] | None]:
+        """What changes whenever this station may have something to send, and how far the index is settled."""
+        pager, events, settled = self._pager, None, None
         if not (pager.is_paired or pager.is_alone):
             raise Unavailable("this station has yet to join a pair")
         with suppress(Unavailable, StoreError):
-            events = await pager.ask(lambda index: index.progress.filed.mark.events)
+            events, settled = await pager.ask(lambda x: (x.progress.filed.mark.events, x.settled[:2]))
         ahead = []
         with suppress(Unavailable, StoreError):
             ahead = [each.key for each in await pager.ahead()]
         return (
             pager.leads,
             pager.is_alone,
-            [bool(pager.outage_of(fed)) for fed in (False, True)],
+            [bool(pager.outage_of(what)) for what in OUTAGES],
             [*map(self._has_ended, self._calls)],
             events,
             ahead,
-        )
+        ), settled
 
     def _note_running(self) -> None:
         if (now_s := time.monotonic()) - self._ran_s > PAUSE_S:
@@ -138,7 +140,9 @@ class Alertmanager:
             self._fail(f"the Alertmanager at {self.name} failed: {error}")
         except Exception as error:  # It must not stop the station.
             self._fail(f"cannot tell the Alertmanager at {self.name}", bug=error)
+            self._pager.note_fault(self, error)
         else:
+            self._pager.note_fault(self, None)
             self._trouble.end()
             self._failing.end()
             self.is_up = True
@@ -178,7 +182,7 @@ class Alertmanager:
         self._told = {key: when for key, when in self._told.items() if self._now - when < LASTING}
         await self._fire(calls := self._not_saving())
         self._calls = calls or self._calls
-        for find in self._unacknowledged, self._ahead:
+        for find in self._ahead, self._unacknowledged:
             await self._fire_new(find)
 
     async def _fire_new(self, find: Callable[[], AsyncIterator[list[Alert]]]) -> dict[Identity, Alert]:
@@ -192,7 +196,8 @@ class Alertmanager:
 
     async def _reconcile(self) -> None:
         """What is firing is read first, so that the log that it is held against is at least as new."""
-        ahead = await self._fire_new(self._ahead) if self._pager.indexer.is_slow else {}
+        goes_ahead = self._pager.indexer.is_slow or self._pager.lacks_alarms
+        ahead = await self._fire_new(self._ahead) if goes_ahead else {}
         query = urlencode({"filter": f'log=~"{self._pager.watch.status.log}|none"'})
         reply = await self._receiver.get(f"{_ALERTS}?{query}")
         firing = {each.identity: each for each in msgspec.json.decode(reply.body, type=list[Alert])}
@@ -209,10 +214,7 @@ class Alertmanager:
         answered = list(filter(self._has_ended, own))
         await self._resolve([(each, "It saves again") for each in answered])
         self._calls = [each for each in own if each not in answered]
-        may_come = (
-            any(each not in answered and "side" not in each.labels for each in calls)
-            or self._pager.indexer.is_slow
-        )
+        may_come = goes_ahead or any(each not in answered and "side" not in each.labels for each in calls)
         for start in range(0, len(others), _AT_ONCE):
             over = partial(self._over, others[start : start + _AT_ONCE], may_come)
             await self._resolve(await self._pager.ask(over))
@@ -277,10 +279,10 @@ class Alertmanager:
     def _not_saving(self) -> list[Alert]:
         pager, station = self._pager, self._pager.watch.status.name
         calls = []
-        for fed in (fed for fed in (False, True) if pager.outage_of(fed)):
-            self._called.add(fed)
-            told = {"summary": f"Station {station} {pager.outage_of(fed)}", "rounds": str(pager.saved(fed))}
-            labels = {"alertname": NOT_SAVING, **self._cluster, "station": station, **(_FED if fed else {})}
+        for what in filter(pager.outage_of, OUTAGES):
+            self._called.add(what)
+            told = {"summary": f"Station {station} {pager.outage_of(what)}", "rounds": str(pager.saved(what))}
+            labels = {"alertname": NOT_SAVING, **self._cluster, "station": station, **_LABELS.get(what, {})}
             calls.append(Alert(labels, told | {"dashboard": self._dashboard}))
         return calls
 
@@ -293,8 +295,11 @@ class Alertmanager:
         return self._is_ours(call) and call.labels.get("station") == self._pager.watch.status.name
 
     def _has_ended(self, call: Alert) -> bool:
-        rounds, fed = call.annotations.get("rounds", ""), _FED.items() <= call.labels.items()
-        return self._pager.has_ended(int(rounds) if rounds.isdecimal() else -1, fed not in self._called, fed)
+        rounds = call.annotations.get("rounds", "")
+        what = next((each for each, own in _LABELS.items() if own.items() <= call.labels.items()), OUTAGES[0])
+        return self._pager.has_ended(
+            what, int(rounds) if rounds.isdecimal() else -1, what not in self._called
+        )
 
     def _over(self, alerts: list[Alert], may_come: bool, index: AlarmIndex) -> list[tuple[Alert, str]]:
         """With their outcomes. A rise that the log lacks stays if it `may_come`, as from a lone station."""

@@ -6,10 +6,10 @@ from oddspan.api.models import Delivery
 from oddspan.history.episodes import NumberedEvent
 from oddspan.history.index import AlarmIndex
 from oddspan.history.ledger import SPACING
+from oddspan.paging.forecast import Ahead
 from oddspan.paging.indexer import Delay
 from oddspan.paging.pager import Pager
 from oddspan.paging.receiver import in_batches
-from oddspan.paging.unsaved import Ahead
 
 
 class SavedDeliveries:

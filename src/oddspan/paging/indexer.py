@@ -32,6 +32,8 @@ PATIENCE_S: Final = 2.0
 RETRY_S: Final = 2.0
 STALL_S: Final = 15.0
 """Half a usual round. Less would let a busy disk move the lead; more delays the alarms of a stuck leader."""
+LAG_S: Final = 4.0
+"""An index that is behind for longer is not waited for. Less pages more twice, and more pages later."""
 SLOW_SAVE_S: Final = 15.0
 """A pair that takes longer from a verdict to its saved events is not waited for. Less pages more twice."""
 GRACE_S: Final = 0.5
@@ -65,8 +67,12 @@ class Delay:
 
     @property
     def stall(self) -> str | None:
+        return self.beyond(STALL_S)
+
+    def beyond(self, seconds: float) -> str | None:
+        """The cause, once it has waited for so long."""
         waiting = self._waiting
-        return waiting[1] if waiting and time.monotonic() - waiting[0] > STALL_S else None
+        return waiting[1] if waiting and time.monotonic() - waiting[0] > seconds else None
 
 
 class _Place(NamedTuple):
@@ -108,6 +114,8 @@ class AlarmIndexer:
         self._place = _Place()
         self._opened = self._stopped = False
         self._indexing = Delay()
+        self._failing, self._working = Delay(), Delay()
+        """Since the first failure that it has not got past, and since its thread's present work began."""
         self.feeding = Delay()
         """The webhook tells this when it is held up here. A refusing receiver does not count."""
         self.has_started = False
@@ -127,8 +135,18 @@ class AlarmIndexer:
 
     @property
     def behind(self) -> bool:
-        """It has been behind the log for `STALL_S`, as in a long rebuild."""
-        return self._indexing.stall is not None
+        """It has been behind the log for `LAG_S`, whatever the cause."""
+        return self._indexing.beyond(LAG_S) is not None
+
+    @property
+    def long_behind(self) -> str | None:
+        """Why, once that has lasted for `STALL_S`."""
+        return self._indexing.stall if self.behind else None
+
+    @property
+    def is_stuck(self) -> bool:
+        """It keeps failing, or hangs. A rebuild or a backlog would end by itself."""
+        return self.behind and bool(self._failing.stall or self._working.stall)
 
     @property
     def owes(self) -> bool:
@@ -189,7 +207,7 @@ class AlarmIndexer:
 
     async def run(self) -> None:
         try:
-            await together(self._keep_up(), self._save_findings(), self._time_saving())
+            await together(self._keep_up(), self._save_findings(), self._time_saving(), self._time_lag())
         finally:
             self._stopped = True
             with self._thread:
@@ -204,7 +222,15 @@ class AlarmIndexer:
             except Exception as error:
                 await self._recover(error)
 
+    async def _time_lag(self) -> None:
+        """Whatever holds up the index's thread, the next record starts the clock."""
+        while True:
+            if self._wanted and sum(self._place.taken) < self._watch.rounds + self._watch.status.notes:
+                self._indexing.begin(_BEHIND)
+            await self._watch.changed.wait()
+
     async def _save_findings(self) -> None:
+        trouble = Trouble("the alarms' events are saved again")
         while True:
             while not (self._place.owes and self._can_save):
                 await self._advanced.wait()
@@ -215,6 +241,11 @@ class AlarmIndexer:
                 await self._submit(saved)
             except (TimeoutError, Unavailable, StoreError):
                 await asyncio.sleep(GRACE_S)
+            except Exception as error:  # They go ahead after `SLOW_SAVE_S`, so the station must run on.
+                trouble.report("cannot save the alarms' events", "trying again", bug=error)
+                await asyncio.sleep(RETRY_S)
+            else:
+                trouble.end()
 
     async def _time_saving(self) -> None:
         """Times the verdicts that it knows of until their events are saved, and then the next ones."""
@@ -297,6 +328,7 @@ class AlarmIndexer:
 
     def _caught_up(self, is_whole: bool) -> None:
         self._indexing.end()
+        self._failing.end()
         self.has_started |= is_whole
 
     async def _start(self) -> None:
@@ -334,6 +366,8 @@ class AlarmIndexer:
         self._opened = self.has_started = False
         self._place = _Place()
         self._indexing.blame(f"{_BEHIND}: {str(error) or type(error).__name__}")
+        if not isinstance(error, _DAMAGE):  # A rebuild mends that.
+            self._failing.begin("it has failed")
         await self._on_thread(self._close)
         self._damage = None
         if isinstance(error, StoreError | Unavailable):
@@ -391,4 +425,12 @@ class AlarmIndexer:
     async def _on_thread(self, work: Callable[[], T]) -> T:
         if self._stopped:
             raise Unavailable("this station is stopping")
-        return await asyncio.get_running_loop().run_in_executor(self._thread, work)
+
+        def timed() -> T:
+            self._working.begin("its thread is busy")
+            try:
+                return work()
+            finally:
+                self._working.end()
+
+        return await asyncio.get_running_loop().run_in_executor(self._thread, timed)

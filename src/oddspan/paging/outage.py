@@ -1,4 +1,4 @@
-"""The webhook's `not_saving` and `saving_again`. Each station has one id for them on each side.
+"""The webhook's `not_saving` and `saving_again`. Each station has one id for each kind of outage.
 
 A folder can be lost or rolled back, and no station knows for sure that it has left none open. So it ends
 its id after every restart. The log may not know of an earlier run, and then an empty file shows an open one.
@@ -14,12 +14,13 @@ from typing import Final
 from oddspan.api.backend import Unavailable
 from oddspan.api.models import Change
 from oddspan.log.database import StoreError
-from oddspan.paging.pager import Pager
+from oddspan.paging.pager import Outage, Pager
 
 _MARK: Final = re.compile(r"not-saving-([0-9]+)(?:-([0-9]+))?")
 """The number in its id, and its first round. Earlier releases used a new number for each outage."""
 _OWN, _FED = 0, 2**62
-"""No earlier release has used the second, which is spelt `fed` in an id."""
+_OUTAGES: Final[dict[int, Outage]] = {_OWN: "rounds", _FED: "fed", _FED + 1: "alarms"}
+"""By number. No earlier release has used the large ones, which an id spells out."""
 
 
 class OutageNotices:
@@ -40,21 +41,21 @@ class OutageNotices:
                 if pager.is_paired:
                     if await asyncio.to_thread(pager.backend.has_run_before):
                         for number in (_OWN, _FED)[: 1 + pager.backend.site.has_sides]:
-                            self._open.setdefault(number, pager.saved(number == _FED))
+                            self._open.setdefault(number, pager.saved(_OUTAGES[number]))
                     return
             await pager.pause(status)
 
     async def due(self) -> Change | None:
         pager, rounds = self._pager, self._pager.watch.rounds
-        for number in _OWN, _FED:
-            if (cause := pager.outage_of(number == _FED)) and number not in self._told:
+        for number, what in _OUTAGES.items():
+            if (cause := pager.outage_of(what)) and number not in self._told:
                 if number not in self._called or number not in self._open:
-                    self._open[number] = pager.saved(number == _FED)
+                    self._open[number] = pager.saved(what)
                     self._called.add(number)
                     await pager.write(partial(self._mark, number, self._open[number]))
                 return pager.views.notice(self._id(number), rounds, f"station {self._station} {cause}")
         for number, began in self._open.items():
-            if pager.has_ended(began, (_FED if number == _FED else _OWN) not in self._called, number == _FED):
+            if pager.has_ended(_OUTAGES[_present(number)], began, _present(number) not in self._called):
                 return pager.views.notice(self._id(number), rounds, None)
         return None
 
@@ -63,12 +64,12 @@ class OutageNotices:
         if notice.change == "not_saving":
             self._told.add(number)
         else:
-            self._told.discard(_FED if number == _FED else _OWN)
+            self._told.discard(_present(number))
             del self._open[number]
             await self._pager.write(partial(self._unmark, number))
 
     def _id(self, number: int) -> str:
-        return f"saving-{self._station}-{'fed' if number == _FED else number}"
+        return f"saving-{self._station}-{_OUTAGES[number] if _present(number) != _OWN else number}"
 
     def _marks(self) -> list[tuple[Path, re.Match[str]]]:
         return [(path, mark) for path in self._folder.glob("*") if (mark := _MARK.fullmatch(path.name))]
@@ -83,3 +84,8 @@ class OutageNotices:
             for path, mark in self._marks():
                 if int(mark[1]) == number:
                     path.unlink()
+
+
+def _present(number: int) -> int:
+    """The one that this release has for such an outage."""
+    return number if number in _OUTAGES else _OWN

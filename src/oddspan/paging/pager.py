@@ -2,35 +2,46 @@
 
 One rule: whatever a station knows of is told, by the leader at once and by any other once it has waited for
 `STALL_S`. A rise that has waited so long to be saved, judged or delivered goes ahead. So a page may come
-twice, but no state of the cluster or of a route keeps it from coming at all.
+twice, but no state of the cluster or of a route keeps it from coming at all. Nor does the index: whenever
+that cannot say what to tell, `fallback.py` does.
 """
 
 import asyncio
+import math
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from datetime import datetime
 from functools import partial
 from pathlib import Path
-from typing import Final, TypeVar
+from typing import Final, Literal, TypeVar
 
 import msgspec
 from msgspec import Struct
 
 from oddspan.alarms.findings import decoded
+from oddspan.alarms.panel import is_fed
 from oddspan.api.backend import Backend, Unavailable, WebOptions
 from oddspan.api.models import Status
+from oddspan.api.times import unix_ms
 from oddspan.api.watch import StatusWatch
 from oddspan.history.index import AlarmIndex
 from oddspan.history.views import AlarmViews
 from oddspan.log.database import StoreError
 from oddspan.paging import indexer
 from oddspan.paging.early import EarlyPages
+from oddspan.paging.fallback import FallbackAlarms, LogLength
+from oddspan.paging.forecast import Ahead
 from oddspan.paging.indexer import SAVE_TIMEOUT_S, AlarmIndexer, Delay
-from oddspan.paging.unsaved import Ahead, RecentAlarms, UnsavedAlarms
+from oddspan.paging.unsaved import UnsavedAlarms
 from oddspan.runtime.process import together
 from oddspan.runtime.threads import Threads
+from oddspan.runtime.trouble import Trouble
 
 T = TypeVar("T")
+Outage = Literal["rounds", "fed", "alarms"]
+"""What is not being saved. Each has a page of its own, so that none hides another."""
+OUTAGES: Final[tuple[Outage, ...]] = "rounds", "fed", "alarms"
 
 DISK_TIMEOUT_S: Final = 1.0
 ASK_TIMEOUT_S: Final = 30.0
@@ -62,14 +73,20 @@ class Pager:
         self.backend, self.watch, self.indexer, self.views = backend, watch, alarms, views
         self._urls = options.stations
         self._unsaved = unsaved
-        self._recent = RecentAlarms(backend, views)
+        self._fallback: FallbackAlarms | None = None
+        self._senders = bool(options.webhook) + len(options.alertmanagers)
+        self._told: dict[object, LogLength] = {}
+        """By sender, how long the log was when that last had nothing left to tell."""
+        self._faults: dict[object, str] = {}
+        """The senders that a bug keeps from working out what to tell."""
+        self._asking: set[asyncio.Timeout] = set()
         self._early = EarlyPages(options.folder)
         self._lock, self._writer = asyncio.Lock(), Threads("pages")
         self._unable, self._standstill, self._feed_standstill = Delay(), Delay(), Delay()
         self._saved: tuple[int | None, int] | None = None
         self._has_webhook = options.webhook is not None
-        self._judged_rounds: int | None = None
-        """How many were saved when its alarms were last abreast of the log, or when it first had a log."""
+        self._fed, self._fed_s = watch.status.fed, -math.inf
+        """How many fed rounds are saved, and when it saw the last of them come."""
         self._untold: dict[str, str] = {}
         """The cause in the last `_UntoldStandstill`, by its id."""
 
@@ -99,37 +116,65 @@ class Pager:
         return not status.saving or self._unable.is_waiting or has_stopped
 
     @property
-    def outage(self) -> str | None:
-        """Why no rounds have been saved for long, if this station is the one to say so."""
+    def lacks_alarms(self) -> bool:
+        """The index cannot say what to tell."""
+        return self.indexer.behind or bool(self._faults)
+
+    @property
+    def _stands_for_index(self) -> bool:
+        """What has stopped its own index may have stopped the leader's, whose route may be cut."""
+        is_stuck = self.is_paired and (self.indexer.is_stuck or bool(self._faults))
+        return self.lacks_alarms and (self.is_alone or self.leads or is_stuck)
+
+    def outage_of(self, what: Outage) -> str | None:
+        """Why none of that has been saved for long, if this station is the one to say so."""
+        if what == "alarms":
+            cause = self.indexer.long_behind or next(iter(self._faults.values()), None)
+            is_due = cause and self._stands_for_index and not self.is_alone
+            return f"has no alarms to save, and pages by its last verdicts alone: {cause}" if is_due else None
+        if what == "fed":
+            standstill = self._feed_standstill.stall
+            return standstill and f"has no rounds of the fed channels to save: {standstill}"
         if self.is_alone:
             return f"cannot save rounds: {self.watch.status.reason}"
         standstill = self._standstill.stall if self.is_troubled else None
         return standstill and f"has no rounds to save: {standstill}"
 
-    def outage_of(self, fed: bool) -> str | None:
-        """That or, beside a mesh, why the fed channels have long had no rounds. Each side has a page."""
-        if not fed:
-            return self.outage
-        standstill = self._feed_standstill.stall
-        return standstill and f"has no rounds of the fed channels to save: {standstill}"
-
-    def saved(self, fed: bool) -> int:
+    def saved(self, what: Outage) -> int:
         """How many rounds that side has."""
-        return self.watch.status.fed if fed else self.watch.rounds
+        return self.watch.status.fed if what == "fed" else self.watch.rounds
 
-    def has_ended(self, rounds: int, is_inherited: bool, fed: bool = False) -> bool:
+    def has_ended(self, what: Outage, rounds: int, is_inherited: bool) -> bool:
         """Whether the outage is over that this station told of when so many rounds were saved.
 
         A station that has started since knows of no standstill yet, so only the rounds can show it.
         """
-        is_troubled = bool(self.watch.status.feed_standstill) if fed else self.is_troubled
-        is_over = not (is_troubled or is_inherited) or (fed and not self.backend.site.fed)
-        has_moved = self.saved(fed) != rounds or is_over
-        return self.is_paired and has_moved and not (self.outage_of(fed) or self._early.kept)
+        if what == "alarms":
+            is_over = self.indexer.has_started and not self.lacks_alarms
+        else:
+            is_troubled = bool(self.watch.status.feed_standstill) if what == "fed" else self.is_troubled
+            is_over = not (is_troubled or is_inherited) or (what == "fed" and not self.backend.site.fed)
+            is_over |= self.saved(what) != rounds
+        # Without an index, what went ahead cannot be handed over, and the page for the alarms stands for it.
+        owes_pages = self._early.kept and not self.outage_of("alarms")
+        return self.is_paired and is_over and not (self.outage_of(what) or owes_pages)
+
+    def note_told(self, sender: object, settled: tuple[int, int]) -> None:
+        """It has told all that was found in so many rounds and notes."""
+        self._told[sender] = LogLength(*settled)
+
+    def note_fault(self, sender: object, bug: Exception | None) -> None:
+        """After each of its tries at working out what to tell."""
+        if bug:
+            self._faults[sender] = f"it cannot work out what to send: {type(bug).__name__}"
+        else:
+            self._faults.pop(sender, None)
 
     async def run(self, is_mute: Callable[[], bool]) -> None:
         """It `is_mute` while it cannot reach its webhook, or any of its Alertmanagers."""
-        await together(self._follow_status(), self._hand_over(), self._share_standstill(is_mute))
+        await together(
+            self._follow_status(), self._fall_back(), self._hand_over(), self._share_standstill(is_mute)
+        )
 
     async def pause(self, status: Status, most_s: float = float("inf")) -> None:
         """Until the status is no longer that one, and at most for a tick."""
@@ -141,16 +186,20 @@ class Pager:
     async def ask(
         self, question: Callable[[AlarmIndex], T], is_patient: bool = False, settled: bool = True
     ) -> T:
-        """An index that is rebuilt or hangs holds up nothing else that must be told, unless it `is_patient`.
+        """It gives up as soon as the index is `behind`, so that nothing else that must be told is held up.
 
         If `settled`, findings that a pair is saving are awaited, as a slow disk may always have some.
         """
         with suppress(TimeoutError):
-            async with asyncio.timeout(ASK_TIMEOUT_S):
-                if not self.indexer.behind:
-                    await self.indexer.ready(settled=False, is_patient=is_patient)
-                    settled |= self.indexer.owes_conversion
-                    return await self.indexer.ask(question, settled=settled, is_patient=True)
+            async with asyncio.timeout(ASK_TIMEOUT_S) as limit:
+                self._asking.add(limit)
+                try:
+                    if not self.indexer.behind:
+                        await self.indexer.ready(settled=False, is_patient=is_patient)
+                        settled |= self.indexer.owes_conversion
+                        return await self.indexer.ask(question, settled=settled, is_patient=True)
+                finally:
+                    self._asking.discard(limit)
         raise Unavailable("its alarms are behind its log")
 
     async def ask_of_saved(self, question: Callable[[AlarmIndex], T]) -> T:
@@ -161,12 +210,9 @@ class Pager:
         """The rises that cannot wait to be saved and judged. The log will hear of each, so page them all."""
         async with self._lock:
             has_log = self.watch.status.log is not None
-            if self.indexer.behind and (self.is_alone or self.leads):
-                told_rounds = None if self._has_webhook else self._judged_rounds or 0
-                rises = await self._recent.raised(self.watch.status, told_rounds, self.is_alone)
-            else:
-                self._recent.forget()
-                rises = await self._unsaved.raised_so_far() if self.is_alone or self.leads else []
+            rises = self._fallback.raised if self._fallback else []
+            if not self.lacks_alarms and (self.is_alone or self.leads):
+                rises = await self._unsaved.raised_so_far()
             pages = (each.page for each in rises if each.page)
             if kept := self._early.keep(each._replace(is_numbered=has_log) for each in pages):
                 await self.write(partial(self._early.write, kept))
@@ -188,7 +234,36 @@ class Pager:
         """It waits for no disk and no receiver."""
         while True:
             self._follow(status := self.watch.status)
+            for limit in self._asking if self.indexer.behind else ():
+                if not limit.expired():
+                    limit.reschedule(asyncio.get_running_loop().time())
             await self.pause(status)
+
+    async def _fall_back(self) -> None:
+        """A task of its own, so that no sender waits for it."""
+        trouble = Trouble("damage is paged again")
+        while True:
+            status, has_more = self.watch.status, False
+            if not self.lacks_alarms:
+                self._fallback = None
+            elif self._stands_for_index:
+                own = self._fallback = self._fallback or self._new_fallback()
+                before = len(own.raised)
+                try:
+                    has_more = await own.advance(status, self.is_alone, self.indexer.is_stuck)
+                    trouble.end()
+                except (Unavailable, StoreError):
+                    pass
+                except Exception as error:  # The station must still call for help.
+                    trouble.report("cannot page by the last verdicts", "trying again", bug=error)
+                if len(own.raised) != before:
+                    self.watch.changed.fire()
+            if not has_more:
+                await self.pause(status)
+
+    def _new_fallback(self) -> FallbackAlarms:
+        told = min(self._told.values()) if len(self._told) == self._senders else None
+        return FallbackAlarms(self.backend, self.views, told, self._has_webhook)
 
     def _follow(self, status: Status) -> None:
         before, self._saved = self._saved, (status.last_saved, status.late + status.fed)
@@ -200,15 +275,17 @@ class Pager:
             self._standstill.blame(cause)
         else:
             self._standstill.end()
-        if self.leads and status.feed_standstill:
+        if status.fed != self._fed:
+            self._fed, self._fed_s = status.fed, time.monotonic()
+        # The feed may reach only the others, who pass its rounds on. So one must be overdue too.
+        is_overdue = time.monotonic() - self._fed_s > self.backend.site.side(True).round_seconds
+        if self.leads and status.feed_standstill and is_overdue:
             self._feed_standstill.blame(status.feed_standstill)
         else:
             self._feed_standstill.end()
         if (needed := self.is_alone and status.log is not None) != self.indexer.needed:
             self.indexer.needed = needed
             self.watch.changed.fire()
-        if self.indexer.has_caught_up or (self._judged_rounds is None and status.last_saved is not None):
-            self._judged_rounds = self.watch.rounds
 
     async def _share_standstill(self, is_mute: Callable[[], bool]) -> None:
         """Only the leader knows that rounds have stopped. If it alone has gateways, it cannot give way."""
@@ -228,28 +305,33 @@ class Pager:
         """Tells the log what went ahead, once it has the verdicts. In a rebuild there is more to come."""
         while True:
             status, paths = self.watch.status, list(self._early.kept)
-            if paths and self.is_paired and not (status.pending or self.indexer.behind):
+            if paths and self.is_paired and not (status.pending or self.lacks_alarms):
                 with suppress(Unavailable, StoreError):
-                    last_ms = await self._await_replay(paths)
+                    await self._await_replay(paths, fed=True)
+                    last_ms = await self._await_replay(paths, fed=False)
                     history = await asyncio.to_thread(self.backend.history)
                     for note in await asyncio.to_thread(self._early.notes, paths, history, last_ms):
                         await self.save(note)
                     await self._early.forget(paths)
             await self.pause(status)
 
-    async def _await_replay(self, paths: list[Path]) -> int | None:
-        """While a log that is behind these pages gains on them. Returns the time of its last round."""
-        pages = (page for path in paths for page in self._early.kept[path])
-        paged_ms = max(page.time_ms or 0 for page in pages)
-        rounds, until_s, last_ms = self.watch.rounds, time.monotonic() + REPLAY_S, None
-        while (last := (status := self.watch.status).last_saved) is not None:
-            last_ms = await asyncio.to_thread(self.backend.time_ms, last)
+    async def _await_replay(self, paths: list[Path], fed: bool) -> int | None:
+        """While a side that is behind its pages gains on them. Returns the time of its last round."""
+        pages, site = (page for path in paths for page in self._early.kept[path]), self.backend.site
+        paged_ms = max((each.time_ms or 0 for each in pages if is_fed(each.rise, site) == fed), default=0)
+        what: Outage = "fed" if fed else "rounds"
+        rounds, until_s, last_ms = self.saved(what), time.monotonic() + REPLAY_S, None
+        while saved := self.saved(what):
+            if (status := self.watch.status).last_fed and fed:
+                last_ms = unix_ms(datetime.fromisoformat(status.last_fed))
+            else:
+                last_ms = await asyncio.to_thread(self.backend.time_ms, saved - 1)
             if (last_ms or paged_ms) >= paged_ms or time.monotonic() >= until_s:
                 break
             if not self.is_paired:
                 raise Unavailable("this station has lost its pair")
-            if last - rounds > 2 * REPLAY_S / self.backend.site.round_seconds:
-                rounds, until_s = last, time.monotonic() + REPLAY_S
+            if saved - 1 - rounds > 2 * REPLAY_S / site.side(fed).round_seconds:
+                rounds, until_s = saved - 1, time.monotonic() + REPLAY_S
             await self.pause(status)
         return last_ms
 

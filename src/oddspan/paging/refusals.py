@@ -11,8 +11,8 @@ from msgspec import Struct
 from oddspan.alarms.findings import decoded
 from oddspan.api.backend import Unavailable
 from oddspan.log.database import StoreError
+from oddspan.paging.forecast import Ahead
 from oddspan.paging.pager import DISK_TIMEOUT_S, Pager, PagingTurn
-from oddspan.paging.unsaved import Ahead
 
 
 class _Pause(Struct, frozen=True, array_like=True, tag="pause"):

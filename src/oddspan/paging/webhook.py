@@ -154,7 +154,11 @@ class Webhook:
         except (Unavailable, StoreError) as error:
             feeding.blame(f"{_HELD_UP}: {error}")
             raise
+        except Exception as error:
+            pager.note_fault(self, error)
+            raise
         else:
+            pager.note_fault(self, None)
             feeding.end()
         finally:
             if not pager.leads:
@@ -173,9 +177,11 @@ class Webhook:
     async def _first(self) -> Delivery | None:
         """Saves its progress too. No two stations count alike, so of two that post, one sees the other."""
         pager, posted = self._pager, self._log.posted or 0
-        first, noted = await pager.ask_of_saved(
-            lambda index: (self._log.first(index), index.progress.filed.delivered)
+        first, noted, settled = await pager.ask_of_saved(
+            lambda index: (self._log.first(index), index.progress.filed.delivered, index.settled[:2])
         )
+        if first is None:
+            pager.note_told(self, settled)
         if noted and noted > self._noted:
             self._noted, self._unnoted = noted, 0
             self._turn.give_way()
@@ -248,7 +254,7 @@ class Webhook:
     async def _send_new(self) -> bool:
         """A new alarm is tried at once, whatever was refused before."""
         self._untold, ahead = {}, await self._pager.ahead()
-        with suppress(Unavailable, StoreError):
+        with suppress(Exception):  # `_look` meets the same, and reports it.
             rises = partial(self._log.rises, is_refused=(is_refused := bool(self._refusals.stall)))
             held_up = await self._pager.ask_of_saved(rises) if is_refused or self._log.flood.stall else {}
             ahead = await self._held_up.due(held_up, self._told) + ahead
@@ -296,7 +302,7 @@ class Webhook:
 
     async def _post_unsaved(self, changes: list[Change]) -> None:
         pager, sequence = self._pager, 0
-        with suppress(Unavailable, StoreError):  # One that cannot read its alarms must still call for help.
+        with suppress(Exception):  # One that cannot read its alarms must still call for help.
             sequence = await pager.ask_of_saved(self._unsaved_sequence)
         delivery = Delivery(pager.backend.site.name, pager.watch.status.log, sequence, False, changes)
         await self._receiver.post(msgspec.json.encode(delivery))

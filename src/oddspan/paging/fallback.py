@@ -1,0 +1,192 @@
+"""Pages new damage while the index cannot, whether that is stuck, behind or missing.
+
+A fresh panel judges the verdicts that come after the last one whose alarms were told. It first reads a few
+before that, so as not to page what was in alarm already. It knows no shelves or works, and errs towards
+telling. The newest verdicts go first: what takes longer than a slice is left to the index. Only if the index
+is stuck are those verdicts judged here too, as late ones, when nothing newer waits.
+"""
+
+import asyncio
+import time
+from collections import defaultdict, deque
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from typing import Final, NamedTuple, TypeVar
+
+import msgspec
+
+from oddspan.alarms.findings import Findings, decoded
+from oddspan.alarms.notes import Delivered
+from oddspan.api.backend import Backend, Unavailable
+from oddspan.api.models import Status
+from oddspan.history.views import AlarmViews
+from oddspan.log.database import StoreError
+from oddspan.log.decision import Decision, is_fed, is_fed_round, time_of
+from oddspan.log.late import encoded_verdict, is_verdict
+from oddspan.log.record import LogRecord, Note, RoundRecord
+from oddspan.paging import forecast
+from oddspan.paging.forecast import Ahead, Forecast
+
+R = TypeVar("R", Note, RoundRecord)
+
+RECENT_RECORDS: Final = 1000
+"""Unless a station knows better, all is taken to be told but for so many rounds and notes."""
+_KNOWN_RECORDS: Final = 256
+"""So many before the untold ones show what was in alarm. With fewer, more old damage pages again."""
+_READ_BYTES: Final = 16 << 20
+_AT_A_READ: Final = 64
+_LEFT_OVER: Final = 100_000
+_PROGRESS: Final[msgspec.msgpack.Decoder[Findings | Delivered]] = msgspec.msgpack.Decoder(
+    Findings | Delivered
+)
+
+
+class LogLength(NamedTuple):
+    rounds: int
+    notes: int
+
+
+class _SavedVerdict(NamedTuple):
+    rounds_before: int
+    is_round: bool
+    number: int
+    """Of its round or note. These three fields sort as the log does."""
+    body: bytes
+
+    @classmethod
+    def of(cls, record: LogRecord) -> "_SavedVerdict | None":
+        if isinstance(record, RoundRecord):
+            return cls(record.round, True, record.round, record.body)
+        if is_verdict(record):
+            return cls(record.rounds_before, False, record.number, encoded_verdict(record))
+        return None
+
+    @property
+    def lane(self) -> tuple[bool, bool]:
+        """Its side, and whether it is a round of that side."""
+        return is_fed(self.body), self.is_round or is_fed_round(self.body)
+
+    @property
+    def age(self) -> tuple[int, int]:
+        """Within its lane. The rounds' times can go back."""
+        return 0 if self.lane[1] else time_of(self.body) or 0, self.number
+
+
+class FallbackAlarms:
+    """For one spell without an index. `told` is None if the station has not had one since its start."""
+
+    def __init__(
+        self, backend: Backend, views: AlarmViews, told: LogLength | None, has_webhook: bool
+    ) -> None:
+        self._backend, self._views = backend, views
+        self._told, self._has_webhook = told, has_webhook
+        self._forecast: Forecast | None = None
+        self._read = LogLength(0, 0)
+        self._waiting = deque[_SavedVerdict]()
+        self._left = deque[tuple[bool, int]](maxlen=_LEFT_OVER)
+        """The records that it has passed over: whether each is a round, and its number."""
+        self._recounts: int | None = None
+        """Those of the pending verdicts, if it has taken any."""
+        self.raised: list[Ahead] = []
+
+    async def advance(self, status: Status, with_pending: bool, is_stuck: bool) -> bool:
+        """By one slice. Returns whether there is more to do."""
+        end = LogLength(0 if status.last_saved is None else status.last_saved + 1, status.notes)
+        recounts = self._backend.recounts() if with_pending else None
+        # Until the work is whole, an error must make the next call begin again.
+        own, self._forecast = self._forecast, None
+        if own is None or (own.is_whole and (own.is_outdated or self._recounts not in (None, recounts))):
+            own, self._recounts = await asyncio.to_thread(self._begin, end), None
+        has_more = await asyncio.to_thread(self._take_saved, own, end, is_stuck)
+        if with_pending and not self._waiting:
+            await own.take_pending()
+            has_more, self._recounts = has_more or not own.is_whole, recounts
+        self._forecast, self.raised = own, list(own.raised)
+        return has_more
+
+    def _begin(self, end: LogLength) -> Forecast:
+        self._told = self._told or self._told_by_the_log(end)
+        self._read = told = LogLength(*map(min, self._told, end))
+        known = self._verdicts(LogLength(*(max(each - _KNOWN_RECORDS, 0) for each in told)), told)
+        first = min((each.number for each in known if each.is_round), default=told.rounds)
+        own, self._waiting = Forecast.fresh(self._backend, self._views, first, []), deque(known)
+        delays = self._backend.site.alarms
+        self._judge(own, forecast.SLICE_S)
+        self._keep_newest(max(2 * delays.on_rounds, delays.unreached_rounds))
+        self._judge(own, float("inf"))
+        self._left.clear()
+        own.take_as_known()
+        return own
+
+    def _told_by_the_log(self, end: LogLength) -> LogLength:
+        """The end of the last findings or, with a webhook, of the last before a note of its progress."""
+        oldest = LogLength(*(max(each - RECENT_RECORDS, 0) for each in end))
+        is_delivered = not self._has_webhook
+        for note in _last(self._backend.notes, range(oldest.notes, end.notes)):
+            content = decoded(_PROGRESS, note.body)
+            is_delivered |= isinstance(content, Delivered)
+            if is_delivered and isinstance(content, Findings):
+                return LogLength(*map(max, content.end[:2], oldest))
+        return oldest
+
+    def _take_saved(self, own: Forecast, end: LogLength, is_stuck: bool) -> bool:
+        self._waiting += self._verdicts(self._read, end)
+        self._read = LogLength(*map(max, self._read, end))
+        self._judge(own, forecast.SLICE_S)
+        self._keep_newest(2 * self._backend.site.alarms.on_rounds)
+        if is_stuck and not self._waiting:
+            self._judge_left_over(own)
+        return bool(self._waiting or (is_stuck and self._left))
+
+    def _verdicts(self, start: LogLength, end: LogLength) -> list[_SavedVerdict]:
+        """The last ones of that stretch, in order."""
+        rounds = _last(self._backend.rounds, range(start.rounds, end.rounds))
+        notes = _last(self._backend.notes, range(start.notes, end.notes))
+        self._left += ((True, each) for each in range(start.rounds, end.rounds - len(rounds))[-_LEFT_OVER:])
+        self._left += ((False, each) for each in range(start.notes, end.notes - len(notes))[-_LEFT_OVER:])
+        return sorted(filter(None, (*map(_SavedVerdict.of, rounds), *map(_SavedVerdict.of, notes))))
+
+    def _judge(self, own: Forecast, most_s: float) -> None:
+        until_s = time.monotonic() + most_s
+        while self._waiting and time.monotonic() < until_s:
+            _take(own, self._waiting.popleft())
+
+    def _keep_newest(self, count: int) -> None:
+        """So many of each lane. Lasting damage shows in those."""
+        lanes = defaultdict[tuple[bool, bool], list[_SavedVerdict]](list)
+        for each in sorted(self._waiting, key=lambda each: each.age):
+            lanes[each.lane].append(each)
+        self._waiting = deque(sorted(each for lane in lanes.values() for each in lane[-count:]))
+        self._left += ((each.is_round, each.number) for lane in lanes.values() for each in lane[:-count])
+
+    def _judge_left_over(self, own: Forecast) -> None:
+        until_s = time.monotonic() + forecast.SLICE_S
+        while self._left and time.monotonic() < until_s:
+            is_round, number = self._left.popleft()
+            with suppress(StoreError):
+                records = (self._backend.rounds if is_round else self._backend.notes)(number, 1)
+                for verdict in filter(None, map(_SavedVerdict.of, records)):
+                    _take(own, verdict)
+
+
+def _take(own: Forecast, verdict: _SavedVerdict) -> None:
+    decision = Decision.decode(verdict.body, explained=False)
+    if verdict.is_round and verdict.number >= own.rounds:
+        own.skip_to(verdict.number)
+        own.take([decision])
+    else:
+        own.take_late(decision.numbered(decision.tick))
+
+
+def _last(read: Callable[[int, int], Sequence[R]], numbers: range) -> list[R]:
+    """The newest first, until they are too many or one cannot be read."""
+    found, size = list[R](), 0
+    with suppress(StoreError, Unavailable):
+        while numbers and size < _READ_BYTES:
+            part = numbers[-min(len(found) + 1, _AT_A_READ) :]
+            if len(records := read(part.start, len(part))) < len(part):
+                break
+            found += reversed(records)
+            size += sum(len(each.body) for each in records)
+            numbers = numbers[: -len(part)]
+    return found

@@ -1,0 +1,219 @@
+"""Whenever the index is stuck, behind or missing, new damage pages all the same, and so does the trouble."""
+
+import asyncio
+import random
+import threading
+from functools import partial
+
+import numpy as np
+import pytest
+
+from harness.side_trials import two_sided, verdict
+from harness.web import pagers
+from harness.web.alarms import history_to_lend, withheld
+from harness.web.fake import FakeBackend, Log, decide, served
+from harness.web.helpers import answered, eventually, small_site
+from oddspan.alarms.rules import Tracker
+from oddspan.api.times import Times
+from oddspan.history.index import AlarmIndex
+from oddspan.history.views import AlarmViews
+from oddspan.log.database import StoreError
+from oddspan.paging import forecast, indexer
+from oddspan.paging.fallback import FallbackAlarms, LogLength
+
+pager, impatient = pagers.pager, pagers.impatient
+SOUND = np.full(9, 600.0)
+OVERLOAD = [1600, *SOUND[1:]]
+
+
+def fallback_of(backend, told):
+    views = AlarmViews(backend.site, Times(backend, lambda: backend.log.tip.rounds), backend.history)
+    return FallbackAlarms(backend, views, told, has_webhook=True)
+
+
+def told(fallback, backend, with_pending=False, is_stuck=False):
+    while asyncio.run(fallback.advance(backend.status(), with_pending, is_stuck)):
+        pass
+    return [each.change for each in fallback.raised]
+
+
+def plant(monkeypatch, is_poison, after=False):
+    """The rules fail on such verdicts, before they have changed anything or `after` they have."""
+
+    def take(tracker, decision, *more):
+        step = sound(tracker, decision, *more) if after or not is_poison(decision) else None
+        if is_poison(decision):
+            raise IndexError("planted")
+        return step
+
+    sound = Tracker.take
+    monkeypatch.setattr(Tracker, "take", take)
+
+
+@pytest.fixture
+def slow_rules(monkeypatch):
+    """Each verdict takes a whole slice. Gives the ticks of those that are judged."""
+
+    def take(tracker, decision, *more):
+        clock.append(decision.tick)
+        return sound(tracker, decision, *more)
+
+    clock, sound = [], Tracker.take
+    monkeypatch.setattr(Tracker, "take", take)
+    monkeypatch.setattr("oddspan.paging.fallback.time", type("", (), {"monotonic": partial(len, clock)}))
+    monkeypatch.setattr(forecast, "SLICE_S", 1)
+    return clock
+
+
+def test_a_station_whose_alarms_are_behind_pages_verdicts_under_a_borrowed_revision(tmp_path):
+    log = Log(site := small_site(tmp_path))
+    backend = FakeBackend(log)
+    backend.lent[b"seal"] = history_to_lend(log, tmp_path)
+    log.pending += [decide(site, number, [2]) for number in range(3)]
+    log.pending += [withheld(site, number, [4]) for number in range(3, 7)]
+    changes = told(fallback_of(backend, LogLength(0, 0)), backend, with_pending=True)
+    assert [each.alarm for each in changes] == ["outlier-2-2", "outlier-4-5"]
+
+
+def test_a_station_whose_alarms_are_behind_pages_a_saved_fed_round_while_the_mesh_is_down(tmp_path):
+    log = Log(site := two_sided(tmp_path))
+    fallback = fallback_of(backend := FakeBackend(log), LogLength(1, 0))
+    log.save(verdict(site, False, 0, [600] * 9))
+    for tick in range(3):
+        assert not told(fallback, backend)
+        log.save_late(verdict(site, True, tick, [400, *[600] * 8]))
+    assert [(each.reading.sensor, each.fed) for each in told(fallback, backend)] == [("S1", True)]
+
+
+@pytest.mark.parametrize("saved", [0, 5], ids=["it cannot be opened", "it fails later"])
+def test_pending_verdicts_page_though_the_store_cannot_be_read(tmp_path, saved):
+    def unreadable(*_):
+        raise StoreError("unable to open database file")
+
+    log = Log(site := small_site(tmp_path))
+    log.save(times=saved)
+    backend = FakeBackend(log)
+    backend.rounds = backend.notes = backend.notes_named = unreadable
+    log.pending += [decide(site, saved + number, [4]) for number in range(3)]
+    changes = told(fallback_of(backend, None), backend, with_pending=True, is_stuck=True)
+    assert [each.alarm for each in changes] == [f"outlier-4-{saved + 2}"]
+
+
+@pytest.mark.parametrize("fed", [False, True])
+@pytest.mark.parametrize("backlog", ["rounds", "late verdicts"])
+def test_live_damage_does_not_wait_for_a_backlog(tmp_path, slow_rules, backlog, fed):
+    log = Log(site := two_sided(tmp_path))
+    for tick in range(300):
+        log.save_late(verdict(site, True, tick, SOUND, in_turn=backlog == "rounds"))
+        if tick == (299 if backlog == "rounds" and fed else 150):
+            (log.save_late if fed else log.save)(verdict(site, fed, 1000 * fed, OVERLOAD))
+    changes = told(fallback_of(backend := FakeBackend(log), LogLength(0, 0)), backend)
+    assert [(each.kind, each.fed) for each in changes] == [("limit", fed)]
+    assert len(slow_rules) < 10
+
+
+def test_brief_damage_amid_a_backlog_pages_if_no_index_will_come_to_it(tmp_path, slow_rules):
+    log = Log(site := two_sided(tmp_path))
+    for tick in range(60):
+        log.save(verdict(site, False, tick, OVERLOAD if tick == 20 else SOUND))
+    fallback = fallback_of(backend := FakeBackend(log), LogLength(0, 0))
+    assert not told(fallback, backend)
+    assert [each.kind for each in told(fallback, backend, is_stuck=True)] == ["limit"]
+
+
+def test_old_damage_does_not_page_again_but_its_second_failure_does(tmp_path):
+    log = Log(small_site(tmp_path))
+    log.save(outliers=[4], times=20)
+    fallback = fallback_of(backend := FakeBackend(log), LogLength(10, 0))
+    assert not told(fallback, backend)
+    log.save(times=12)
+    before = len(told(fallback, backend))
+    log.save(outliers=[4], times=3)
+    assert [each.reading.sensor for each in told(fallback, backend)[before:]] == ["S4"]
+
+
+def test_damage_pages_though_what_the_rules_remember_makes_every_verdict_fail(tmp_path, monkeypatch):
+    def take(tracker, *more):
+        assert 2 not in tracker.outliers.cases
+        return sound(tracker, *more)
+
+    log, sound = Log(small_site(tmp_path)), Tracker.take
+    monkeypatch.setattr(Tracker, "take", take)
+    log.save(outliers=[2], times=3)
+    log.save(outliers=[4], times=3)
+    changes = told(fallback_of(backend := FakeBackend(log), LogLength(0, 0)), backend)
+    assert [each.alarm for each in changes] == ["outlier-2-2", "outlier-4-5"]
+
+
+@pytest.fixture
+def quick(impatient, monkeypatch):
+    monkeypatch.setattr(indexer, "LAG_S", 0.5)
+    monkeypatch.setattr(indexer, "RETRY_S", 0.2)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_damage_pages_whichever_record_the_rules_fail_on(tmp_path, pager, quick, monkeypatch, seed):
+    """Each side has a crack before that record, and an overload and a crack after it."""
+
+    def play(ticks, values):
+        for tick in ticks:
+            cluster.save(verdict(site, False, tick, values))
+            cluster.save_late(verdict(site, True, tick, values))
+
+    rng, site = random.Random(seed), two_sided(tmp_path / "site")
+    poison = [(rng.random() < 0.5, rng.randrange(2, 10))]
+    plant(monkeypatch, lambda each: (each.fed, each.tick) in poison, after=rng.random() < 0.5)
+    with served(site, tmp_path, stations=2, **pager.options()) as cluster:
+        play(range(10), [600, 400, *SOUND[2:]])
+        eventually(lambda: pager.sensors() == {"S2", "S3"} and "a" in pager.calling())
+        play(range(10, 13), [1600, 400, 600, 800, *SOUND[4:]])
+        eventually(lambda: pager.sensors() == {"S0", "S1", "S2", "S3", "S6", "S7"})
+        poison.clear()
+        eventually(lambda: not pager.calling())
+        alarms = answered(f"{cluster.urls[0]}/api/alarms")["alarms"]
+    assert len(alarms) == 8
+
+
+@pytest.mark.parametrize("part", ["a snapshot hangs", "an event cannot be shown", "events cannot be saved"])
+def test_damage_pages_whatever_else_keeps_the_index_from_telling(tmp_path, pager, quick, monkeypatch, part):
+    def faulty(*arguments):
+        met.set()
+        if part == "a snapshot hangs":
+            mended.wait()
+        elif not mended.is_set():
+            raise KeyError("planted")
+        return sound[arguments[-1]](*arguments[:-1])
+
+    names = {"a snapshot hangs": ["save"], "events cannot be saved": ["owed"]}
+    names = names.get(part, ["next_changes", "listed"])
+    met, mended = threading.Event(), threading.Event()
+    sound = {name: getattr(AlarmIndex, name) for name in names}
+    for name in names:
+        monkeypatch.setattr(AlarmIndex, name, lambda *given, name=name: faulty(*given, name))
+    monkeypatch.setattr(indexer, "SLOW_SAVE_S", 0.5)
+    with served(small_site(tmp_path), tmp_path, **pager.options()) as cluster:
+        try:
+            cluster.save(outliers=[2], times=0 if part == "a snapshot hangs" else 3)
+            eventually(lambda: cluster.save() or met.is_set())
+            cluster.save(outliers=[4], times=3)
+            eventually(lambda: "S4" in pager.sensors())
+        finally:
+            mended.set()
+        eventually(lambda: cluster.save() or (pager.saved() and not pager.calling()))
+
+
+def test_another_station_pages_if_every_index_is_stuck_and_the_leader_has_no_route(
+    tmp_path, pager, quick, monkeypatch
+):
+    plant(monkeypatch, lambda each: each.tick == 0)
+    with served(small_site(tmp_path), tmp_path, **pager.options()) as cluster:
+        cluster.leader = "b"
+        cluster.save(outliers=[4], times=4)
+        eventually(lambda: pager.paged() == {"outlier-4-3"} and pager.calling() == {"a"})
+
+
+def test_a_pending_verdict_on_which_the_rules_fail_holds_up_no_page(tmp_path, pager, impatient, monkeypatch):
+    plant(monkeypatch, lambda each: each.tick == 2, after=True)
+    with served(site := small_site(tmp_path), tmp_path, **pager.options()) as cluster:
+        cluster.pending, cluster.saving = [decide(site, number, [4]) for number in range(4)], False
+        eventually(lambda: pager.paged() == {"outlier-4-3"})
