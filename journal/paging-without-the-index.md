@@ -40,7 +40,7 @@ With real processes on a busy machine, one run each:
 | case | before | after |
 |---|---|---|
 | A live overload behind 36,579 late verdicts | No page in 30 s | 5 s |
-| A mesh's overload behind a flood of 6,000 fed gauges | No page in 30 s | FLOOD_FIGURE |
+| A mesh's overload behind a flood of 6,000 fed gauges | No page in 30 s | 12 s after its verdict |
 | A lone station without its store | Never | Paged |
 
 ## Costs

@@ -9,7 +9,7 @@ is stuck are those verdicts judged here too, as late ones, when nothing newer wa
 import asyncio
 import time
 from collections import defaultdict, deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Hashable, Sequence
 from contextlib import suppress
 from typing import Final, NamedTuple, TypeVar
 
@@ -87,7 +87,12 @@ class FallbackAlarms:
         """The records that it has passed over: whether each is a round, and its number."""
         self._recounts: int | None = None
         """Those of the pending verdicts, if it has taken any."""
-        self.raised: list[Ahead] = []
+        self._raised: dict[Hashable, Ahead] = {}
+
+    @property
+    def raised(self) -> list[Ahead]:
+        """In the whole spell, though it may have had to begin again."""
+        return [*self._raised.values()]
 
     async def advance(self, status: Status, with_pending: bool, is_stuck: bool) -> bool:
         """By one slice. Returns whether there is more to do."""
@@ -101,7 +106,9 @@ class FallbackAlarms:
         if with_pending and not self._waiting:
             await own.take_pending()
             has_more, self._recounts = has_more or not own.is_whole, recounts
-        self._forecast, self.raised = own, list(own.raised)
+        self._raised |= {each.key: each for each in own.raised}
+        own.raised.clear()
+        self._forecast = own
         return has_more
 
     def _begin(self, end: LogLength) -> Forecast:
