@@ -129,3 +129,17 @@ def test_the_proposed_paths_have_the_logger_s_later_files_and_no_other_s(
 def test_a_name_is_not_added_twice(add):
     add(content := f"time,H1\n{TIME},601\n", "--yes")
     assert "has a source 'pier' already" in str(add(content, "--yes")[0].exception)
+
+
+@pytest.mark.parametrize(("key", "cell"), [("status", "ok"), ("ok", True), ("type", "strain")])
+def test_records_that_may_report_trouble_are_filtered_only_if_the_user_says_so(add, key, cell):
+    sample = {"sensor": "H1", "value": 601, "time": TIME, key: cell}
+    done, table = add(sample, *TOPIC, "--yes")
+    assert table is None and f"{key!r} is neither mapped nor ignored" in done.output
+    done, table = add(sample, *TOPIC, answers=f"ignore={key}\ny\n")
+    assert table["ignore"] == [key] and "only" not in table
+
+
+def test_the_advice_for_an_unknown_key_says_that_it_may_be_the_reading(add):
+    done, _ = add(chirpstack("H1", TIME, {"ue": 601, "mv": 2}), *TOPIC, "--yes")
+    assert "if it is the reading, set value_column" in done.output

@@ -9,9 +9,11 @@ from unittest.mock import Mock
 import pytest
 
 from harness.feeds import append, readings, wired_site
-from oddspan.feed import files
+from harness.processes import until
+from oddspan.feed import checksums, files
 from oddspan.feed.sources import FeedOptions, Wiring
 from oddspan.feed.spool import FeedSpool, Layer
+from oddspan.log.values import values_of
 
 WHOLE = '[readings]\nuneven_rows = "whole"'
 
@@ -199,3 +201,68 @@ def test_a_link_s_earlier_temperatures_are_no_readings_though_named_only_by_thei
         append(path.with_name(name), TABLE)
     (link := tmp_path / "warm.csv").symlink_to(path.with_name(name))
     assert layers_read(tmp_path, path.parent, link) == {("warm.csv", Layer.TEMPERATURES)}
+
+
+@pytest.mark.parametrize("way", ["in place", "replaced", "while away"])
+@pytest.mark.parametrize("further", [0, 1])
+def test_a_change_between_a_file_s_ends_is_read(begin, path, way, further):
+    def export(filler, rows):
+        cells = (f"{logger.stamp(n)},{filler if n == 100 else 600.1}\n" for n in range(rows))
+        (draft := path.with_name(".draft") if way == "replaced" else path).write_text(
+            "time,H1\n" + "".join(cells)
+        )
+        os.utime(draft, (bench.now_s, bench.now_s))
+        draft.rename(path)
+
+    bench, logger = begin(at=200, more="[readings]\nmissing = [-9999]")
+    export(-9999, 200)
+    bench.run(20)
+    export(901.0, 200 + further)
+    if way == "while away":
+        bench.restart()
+    assert [readings(each) for each in bench.run(20) if each.tick == 100] == [[901]]
+
+
+def test_a_changed_file_without_a_header_is_read_again_under_the_head_that_it_had(begin, path, monkeypatch):
+    monkeypatch.setattr(checksums, "BYTES_PER_S", 1 << 12)
+    bench, logger = begin(at=201)
+    append(path, f"time,H1\n{logger.stamp(-1)},600\n")
+    bench.run()
+    text = "".join(f"{logger.stamp(n)},{'ERR' if n == 100 else 600}\n" for n in range(200))
+    path.write_text(f"{text}time,H2\n{logger.stamp(200)},600\n")
+    bench.run(20)
+    path.write_text(path.read_text().replace("ERR", "901"))
+    (verdict,) = until(lambda: bench.run(1))
+    assert (verdict.tick, {n: x.value for n, x in values_of(verdict).items()}) == (101, {0: 901})
+
+
+@pytest.mark.parametrize("settled_s", [0, 1000])
+@pytest.mark.parametrize("more", ["", "[sources.pier]\npaths = '{}'"])
+def test_a_named_file_s_unended_line_is_held_though_the_next_upload_wipes_it_out(
+    begin, path, monkeypatch, more, settled_s
+):
+    monkeypatch.setattr(files, "SETTLED_S", settled_s)
+    bench, logger = begin(at=2, more=more.format(path))
+    for text in logger.lines(range(2))[:-1], logger.lines([2]):
+        path.write_text(logger.header + text)
+        bench.run()
+    assert "row 3: the last line has no line end" in bench.warning
+
+
+def test_each_document_of_a_whole_file_is_read_though_it_never_rests(begin, path, monkeypatch):
+    monkeypatch.setattr(files, "SETTLED_S", 1000)
+    bench, logger = begin(at=2, more=f"[sources.pier]\npaths = '{path}'\nformat = 'json'\nwhole_files = true")
+    for record in range(3):
+        path.write_text(f'{{"time": "{logger.stamp(record)}", "H1": {600 + record}}}')
+        bench.run()
+    monkeypatch.setattr(files, "SETTLED_S", 0)
+    bench.run(20)
+    assert [*map(readings, bench.verdicts())] == [[600], [601], [602]]
+
+
+@pytest.mark.parametrize("more", ["", "[sources.pier]\npaths = '{}/*'"])
+@pytest.mark.parametrize("name", ["day.zip", "pier.csv.zst", "DAY.7Z"])
+def test_a_file_that_is_packed_in_another_way_is_named(begin, path, name, more):
+    bench, _ = begin(path.parent, more=more.format(path.parent))
+    path.with_name(name).write_bytes(b"PK\3\4")
+    assert bench.run() == [] and f"{name} is not read" in bench.warning

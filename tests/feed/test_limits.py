@@ -129,3 +129,23 @@ def test_peaks_raise_a_limit_s_alarm_and_an_awaited_logger_raises_none(processes
     fed = Fed(processes, site, "--feed", path)
     alarms = until(lambda: fed.get("alarms")["alarms"])
     assert [(each["kind"], each["sensors"]["names"]) for each in alarms] == [("limit", ["H1"])]
+
+
+@pytest.mark.parametrize(("slow", "fast"), [(" (µm/m)", ""), ("", " (µm/m)"), (" (µm/m)", " (microstrain)")])
+def test_a_peak_counts_however_its_unit_is_spelt(begin, path, slow, fast):
+    bench, logger = begin(path.parent, at=1, more="high = 700")
+    append(path, table(logger, [(0, 600), (30, 600)], 1).replace("H1", f"H1{slow}"))
+    bench.run(20)
+    event = table(logger, [(n, 912 if n == 5 else 600) for n in range(1, 14)], 1)
+    append(path.with_name("event.csv"), event.replace("H1", f"H1{fast}"))
+    assert peaks(bench.run(200)) == [(0, [912])]
+
+
+@pytest.mark.parametrize("at_s", [30, 36])
+@pytest.mark.parametrize("beyond", ["9.9E+37", "3e9"])
+def test_a_record_that_is_too_large_to_be_a_reading_hides_no_peak(begin, path, at_s, beyond):
+    bench, logger = begin(at=2, more="high = 700")
+    append(path, table(logger, [(0, 600)]))
+    bench.run(20)
+    append(path, table(logger, [(n, {35: 912, at_s: beyond}.get(n, 600)) for n in range(1, 61)]))
+    assert peaks(bench.run(200)) == [(1, [912])]

@@ -872,3 +872,37 @@ def test_a_second_record_is_judged_among_the_readings_that_only_the_log_still_ha
     saved(bench)
     append(path, f"{logger.stamp(0)},H1,900\n")
     assert [readings(each) for each in saved(bench)] == [[900, *logger.values(0)[1:]]]
+
+
+def test_a_second_record_is_saved_though_it_changes_no_list(begin, path):
+    bench, logger = begin(at=3)
+    for record in range(3):
+        append(
+            path, logger.header * (not record) + f"{logger.stamp(record)},500,700,600,600,600,600,600,600\n"
+        )
+        saved(bench)
+    for value in 601, 602:
+        append(path, f"{logger.stamp(value / 6000)},500,700,600,600,600,600,600,{value}\n")
+        append(path, f"{logger.stamp(2)},500,700,600,600,600,600,600,600\n")
+        bench.run(200)
+        bench.save()
+    assert [readings(each)[-1] for each in bench.late] == [601, 602]
+
+
+@pytest.mark.parametrize("is_read_twice", [False, True])
+def test_what_a_retired_sensor_has_logged_is_passed_over_though_it_is_back(
+    begin, path, tmp_path, is_read_twice
+):
+    bench, logger = begin()
+    append(path, logger.header + logger.lines([0]))
+    bench.run(20)
+    bench.revise(wired_site(tmp_path / "retired", 7), dated=True)
+    if is_read_twice:
+        append(path, logger.lines([1]))
+    bench.run(30)
+    bench.revise(wired_site(tmp_path / "back", 8), dated=True)
+    append(path, logger.lines([1, 2]))
+    for _ in range(2):
+        bench.run(20)
+        bench.save()
+    assert [each.covered for each, _ in bench.saved] == [8, 7, 8]

@@ -79,3 +79,7 @@ def test_a_headless_file_keeps_the_head_of_a_copy_from_before_its_source_was_dec
 @pytest.mark.parametrize("seed", [7300013, 7300244, 7601058, *range(300, 308)])
 def test_each_record_is_read_under_its_own_head_though_the_columns_move(tmp_path, seed):
     Trial(seed, tmp_path, works=seed % 4 > 0, setbacks=seed % 3 > 0, declared=seed % 5 > 1, turns=True).play()
+
+
+def test_a_file_that_was_seen_with_only_its_head_is_not_taken_for_a_later_one(tmp_path):
+    Trial(79190085, tmp_path, works=True, turns=True).play()

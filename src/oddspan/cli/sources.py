@@ -92,7 +92,9 @@ def _proposed(site: "Site", sample: Path, name: str, given: dict[str, Any]) -> s
         return None
     print("\n".join(map(printable, own.splitlines())), end="\n\n")
     text = f"{path.read_text('utf-8-sig').rstrip()}\n\n{own}"
-    _show(preview := reader.read(parse_settings(text, path).sources[-1]))
+    _show(preview := reader.read(declared := parse_settings(text, path).sources[-1]))
+    for key in declared.only.keys() - stated.only.keys():
+        _note(f"`only` passes over each record that has any other {key!r}, without a word")
     return text if preview.records else None
 
 

@@ -83,7 +83,8 @@ def held(
         listed, chosen = {}, [*(release or ()), *(drop or ())]
         for name, each in by_cause(spool).items():
             sample = each.sample.decode("utf-8-sig", "replace").strip().partition("\n")[0].strip()
-            listed[name] = f"lines: {each.lines:,}", each.cause, f"such as: {sample}"
+            about = f", about {each.subjects}" * bool(each.subjects)
+            listed[name] = f"lines: {each.lines:,}{about}", each.cause, f"such as: {sample}"
         if (sensors := HeldSensors.of(spool)) and sensors.is_held:
             listed[name_of(CAUSE)] = f"sensors: {', '.join(sensors.names)}", CAUSE, ""
         if unknown := [name for name in chosen if name not in listed or chosen.count(name) > 1]:

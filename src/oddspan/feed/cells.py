@@ -5,7 +5,7 @@ Values are raw, and keep the label of their unit, so they mean the same under an
 """
 
 import zlib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, replace
 from typing import Final, NamedTuple, TypeVar
 
@@ -32,6 +32,8 @@ _NO_RECORD: Final = np.array((np.nan, np.nan, 0), _CELL)
 
 Cells = NDArray[np.void]
 Chosen = NDArray[np.bool_]
+Takers = Callable[[NDArray[np.int64], NDArray[np.int64], NDArray[np.uint16]], NDArray[np.int64]]
+"""From readings' places, columns and labels to the revisions that they go by."""
 _Each = TypeVar("_Each", bound=np.generic)
 
 
@@ -141,12 +143,12 @@ class RoundRecords:
     def time_us(self, place: int) -> int:
         return (self._state.phase_us or 0) + place * self.round_us
 
-    def take(self, layer: int, taken: Taken, now_s: float, late_s: float | None = None) -> None:
+    def take(self, layer: int, taken: Taken, now_s: float, late_s: float | None, takers: Takers) -> None:
         """Records of one source, which may state its own lateness."""
         self.lateness.hear(layer, self.columns[taken.sensors], late_s, now_s)
-        self.put(layer, taken, now_s)
+        self.put(layer, taken, now_s, takers)
 
-    def put(self, layer: int, taken: Taken, now_s: float) -> None:
+    def put(self, layer: int, taken: Taken, now_s: float, takers: Takers) -> None:
         state, taken = self._state, taken.only(taken.times >= self._spool.since_us)
         times, sensors = taken.times, self.columns[taken.sensors]
         if not len(times):
@@ -176,13 +178,23 @@ class RoundRecords:
                 self._set_aside(rounds, layer, came, now_s)
             self._merge(rounds, layer, came, now_s)
             if is_contested and layer == Layer.READINGS:
-                self._keep_extremes(rounds, came, before, now_s)
+                self._keep_extremes(rounds, came, before, now_s, takers)
 
-    def _keep_extremes(self, rounds: list[OpenRound], came: _Arrivals, before: Cells, now_s: float) -> None:
-        """`before` has the record that each arrival's cell had, which may have lost its round to it."""
-        taken = came.cells_in(rounds, Layer.READINGS)
+    def _keep_extremes(
+        self, rounds: list[OpenRound], came: _Arrivals, before: Cells, now_s: float, takers: Takers
+    ) -> None:
+        """`before` has the record that each arrival's cell had, which may have lost its round to it.
+
+        Extremes are judged as their round's own record is, so they must go by the same revision.
+        """
+        taken, places = came.cells_in(rounds, Layer.READINGS), np.array([x.place for x in rounds])[came.rows]
         for records in before, came.new:
-            left = (np.abs(records["value"] - taken["value"]) > 0) & (records["label"] == taken["label"])
+            left = np.abs(records["value"] - taken["value"]) > 0
+            unlike = np.flatnonzero(left & (records["label"] != taken["label"]))
+            ours, theirs = (
+                takers(places[unlike], came.sensors[unlike], x["label"][unlike]) for x in (records, taken)
+            )
+            left[unlike] = ours == theirs
             for place, own in came.by_round(rounds, left):
                 extremes.widen(
                     self._spool.db, place, self.width, came.sensors[own], records["value"][own], now_s

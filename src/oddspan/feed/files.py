@@ -2,7 +2,8 @@
 
 A cursor knows its content by the bytes at its beginning and just before the cursor. It follows that content
 to whatever name it gets, also if it is copied or compressed. A file that no cursor fits is read from its top.
-That is always safe, as a repeated record counts once. Only lines that have their ends move a cursor.
+So is one in which `checksums.py` finds a change. That is always safe, as a repeated record counts once. Only
+lines that have their ends move a cursor.
 """
 
 import heapq
@@ -11,12 +12,26 @@ import os
 import time
 from collections import defaultdict
 from contextlib import suppress
+from functools import cache
 from pathlib import Path
-from typing import IO, Final
+from typing import IO, Final, NamedTuple
 
 from msgspec import Struct, field, msgpack, structs
 
-from oddspan.feed.globs import Listed, Rank, Watch, glob_of, series_of, similar, unnumbered, unrotated
+from oddspan.feed.checksums import Sum, Summer
+from oddspan.feed.claims import Claims
+from oddspan.feed.globs import (
+    Listed,
+    Rank,
+    Watch,
+    glob_of,
+    home_of,
+    series_of,
+    similar,
+    undated_home,
+    unnumbered,
+    unrotated,
+)
 from oddspan.feed.listing import FileListing, Key, how_to_read
 from oddspan.feed.notices import Notices
 from oddspan.feed.sources import Wiring
@@ -25,6 +40,7 @@ from oddspan.feed.text import (
     A_STAMP,
     Opener,
     Text,
+    crc_of,
     first_byte,
     first_of_a_table,
     lines_of,
@@ -63,9 +79,28 @@ class Cursor(Struct):
     source: bytes = b""
     """The one that its stream began in."""
     is_gone: bool = False
+    crc: int | None = None
+    """Of all its text before the offset. A cursor of 0.5.0 has none, until its file has been summed."""
+    version: tuple[int, ...] = ()
+    summed: tuple[int, ...] = ()
+    """The file's version when it was last read, and the last that had that sum."""
+    is_rewound: bool = False
+    """Its lines have changed. They are read again under the head that lay above them."""
 
     def mark_in(self, file: IO[bytes]) -> bytes:
         return mark_of(file, self.offset, self.line_bytes)
+
+
+class _Unended(NamedTuple):
+    """A last line without its end, which waits until its file rests."""
+
+    version: tuple[int, ...]
+    since_s: float
+    """Since when its file has had that version."""
+    piece: Piece
+    size: int
+    mark: bytes
+    """These two are of its file, with that line."""
 
 
 class FileSources:
@@ -73,14 +108,18 @@ class FileSources:
         self._spool, self._notices, self._opener = spool, notices, Opener(spool.path.parent)
         with spool.transaction():
             _upgrade_cursors(spool)
+        self._sums: dict[Key, Sum | None] = {}
+        """The files that have changed since they were summed, in turn. Each has its sum so far."""
+        self._summer = Summer()
         stored = spool.db.execute("SELECT source, name, body FROM cursors")
         self._cursors: dict[Key, Cursor] = {}
         self._kin = defaultdict[Key, set[Key]](set)
         """By layer, and by name or series: the files that have it, or had it before a rotation."""
         for source, name, body in stored:
             self._note((source[0], os.fsdecode(name)), msgpack.decode(body, type=Cursor))
-        self._unended: dict[Key, tuple[tuple[int, ...], float]] = {}
-        """The files whose last lines lack their ends: each one's version, and since when it has had that."""
+        self._unended: dict[Key, _Unended] = {}
+        self._found: dict[Key, Listed] = {}
+        """At the last look."""
         self._rotating: set[Key] = set()
         """The names that have lost their content at the last look."""
         self._looked_s = -math.inf
@@ -93,6 +132,7 @@ class FileSources:
 
     def rewire(self, wiring: Wiring) -> None:
         self._listing, self._unfinished = FileListing(wiring, self._spool), {}
+        self._claims = Claims(wiring)
         self.due_s = 0.0
         """Of the next poll. A folder of many files is looked at less often."""
 
@@ -109,11 +149,13 @@ class FileSources:
                     pass
                 except OSError as error:
                     troubles.append(f"cannot read {key[1]}: {error.strerror}")
+            is_rewound = self._sum_files()
         self._unfinished = {key: each for key, each in files.items() if not self._is_done(key, each.stat)}
         more = f" (and {len(troubles) - 1:,} more)" * (len(troubles) > 1)
         self._notices.state(self, printable(troubles[-1]) + more if troubles else None)
-        self.due_s = 0 if room <= 0 else began_s + min(max(POLL_S, 20 * looked_s), SETTLED_S)
-        return room <= 0
+        has_more = room <= 0 or is_rewound
+        self.due_s = 0 if has_more else began_s + min(max(POLL_S, 20 * looked_s), SETTLED_S)
+        return has_more
 
     def close(self) -> None:
         self._opener.close()
@@ -138,11 +180,15 @@ class FileSources:
         self.was_rotated |= not (self._is_watched or found.keys().isdisjoint(lost))
         if [key for key in left[-KEPT_CURSORS:] if self._seek(key, lost[key], found)]:
             found, changed = self._list()
+        for key in (x for x in lost if x in self._unended and (lost[x].offset or x not in found)):
+            waiting = self._unended.pop(key)
+            if key in left:  # No file has that line any more.
+                self._spool.add(waiting.piece)
         for key in (x for x in strays if x not in self._cursors and x[1] == found[x].watch.path):
             self._mind_unseen(key[1], found)
         self._mind_gone(gone, found)
         self.has_temperatures = any(layer == Layer.TEMPERATURES for layer, _ in found)
-        self._looked_s = time.monotonic()
+        self._looked_s, self._found, self._plain = time.monotonic(), found, cache(self._plain_files)
 
         def age(key: Key) -> tuple[bool, int, bool, str]:
             (stat, watch), path = found[key], key[1]
@@ -247,39 +293,82 @@ class FileSources:
         """
         (layer, path), (stat, watch), own = key, listed, self._cursors.get(key)
         home, name = os.path.split(path)
-        names, source = {unrotated(path), unnumbered(path)} - {name}, os.fsencode(watch.source)
-        origins = [x for each in names for x in self._kin[layer, each] if os.path.basename(x[1]) == each]
+        names = (x for x in (unrotated(path), unnumbered(path)) if x != name and self._plain()[layer, x])
+        original, source = next(names, unrotated(path)), os.fsencode(watch.source)
+        written, series, kin = self._home(key, original), series_of(os.path.realpath(path)), list[Cursor]()
+        origins = [x for x in self._kin[layer, original] if os.path.basename(x[1]) == original != name]
+        origins = [x for x in origins if undated_home(x[1]) == written]
         origins = [x for x in origins if os.path.dirname(x[1]) == home] or origins
-        series, kin = series_of(os.path.realpath(path)), list[Cursor]()
         if len(origins) == 1:
             theirs = self._cursors[origins[0]]
-            # A number may be another logger's, unless a numbered file has had this one's content.
-            numbered = (x for x in self._kin[layer, series] if unrotated(x[1]) != unnumbered(x[1]))
-            streams = (self._cursors[x].stream for x in numbered)
             has_left = origins[0] in self._rotating or theirs.is_gone
-            if is_headless or (has_left and (unrotated(path) in names or theirs.stream in streams)):
+            if (is_headless or has_left) and self._is_a_copy(key, origins[0], series):
                 return theirs
             # Its head must not become that of the file which is still being written.
-            return own if own and own.stream != theirs.stream else None
+            if not is_headless or own:
+                return own if own and own.stream != theirs.stream else None
+            written = undated_home(path)
         if own:
             return own
         if series in self._listing.linked():
             kin += (self._cursors[x] for x in self._kin[layer, series])
         if is_headless or unrotated(path) == name:
             named = self._kin[layer, unrotated(watch.path if watch.rank == Rank.FILE else path)]
-            kin += (
-                self._cursors[x] for x in named if x[1] in watch.found or self._cursors[x].source == source
-            )
+            own_named = [x for x in named if x[1] in watch.found or self._cursors[x].source == source]
+            if watch.rank != Rank.FILE:
+                own_named = self._written_in(written, own_named)
+            kin += map(self._cursors.__getitem__, own_named)
         last = max(kin, key=lambda each: each.modified_ns, default=None)
         return last if last and (is_headless or last.modified_ns <= stat.st_mtime_ns) else None
+
+    def _plain_files(self) -> dict[Key, set[str]]:
+        """By layer and name, the paths of all files that are there, or have been."""
+        named = defaultdict[Key, set[str]](set)
+        for layer, path in *self._found, *self._cursors:
+            named[layer, os.path.basename(path)].add(path)
+        return named
+
+    def _home(self, key: Key, original: str) -> str:
+        """The undated folder in which a file was written under that name."""
+        if os.path.basename(key[1]) == original:
+            return undated_home(key[1])
+        return home_of(key[1], self._plain()[key[0], original])
+
+    def _written_in(self, home: str, keys: list[Key]) -> list[Key]:
+        """Copies outside that folder count only if it has none, as their own original may be yet to come."""
+        own = [x for x in keys if home in (undated_home(x[1]), self._home(x, unrotated(x[1])))]
+        return [x for x in own if f"{undated_home(x[1])}/".startswith(f"{home}/")] or own
+
+    def _is_a_copy(self, key: Key, origin: Key, series: str) -> bool:
+        """Whether a file whose content is new has been rotated from that one.
+
+        A number or another folder may be another logger's, unless a like file has had that one's content.
+        """
+        (layer, path), stream = key, self._cursors[origin].stream
+        if unrotated(path) != os.path.basename(origin[1]):
+            numbered = (x for x in self._kin[layer, series] if unrotated(x[1]) != unnumbered(x[1]))
+            own = self._cursors.get(key)
+            return any(self._cursors[x].stream == stream for x in numbered) and (
+                not own or own.stream == stream
+            )
+        beside = (x for x in self._kin[layer, unrotated(path)] if undated_home(x[1]) == undated_home(path))
+        streams = {self._cursors[x].stream for x in beside}
+        return stream in streams or not streams
+
+    def _last_row(self, stream: int) -> int:
+        sql = "SELECT max(row) FROM {} WHERE stream = ?"
+        db, tables = self._spool.db, ("cursors", "pieces", "openings")
+        return max(db.execute(sql.format(x), (stream,)).fetchone()[0] or 0 for x in tables)
 
     def _successor(self, earlier: Cursor | None, watch: Watch) -> Cursor:
         if earlier is None:
             return Cursor(source=os.fsencode(watch.source))
-        sql = "SELECT max(row) FROM {} WHERE stream = ?"
-        db, tables = self._spool.db, ("cursors", "pieces", "openings")
-        last = max(db.execute(sql.format(x), (earlier.stream,)).fetchone()[0] or 0 for x in tables)
+        last = self._last_row(earlier.stream)
         return Cursor(earlier.stream, row=last - last % FILE_ROWS + FILE_ROWS + 1, source=earlier.source)
+
+    def _is_overtaken(self, cursor: Cursor) -> bool:
+        """A head alone fits any later file, even with the same inode. If one has come since, this is none."""
+        return not cursor.dated and self._last_row(cursor.stream) // FILE_ROWS > cursor.row // FILE_ROWS
 
     # Reading
 
@@ -288,21 +377,31 @@ class FileSources:
         path, (stat, watch) = Path(key[1]), listed
         with self._opener.open(path) as file:
             before, size = self._cursors.get(key), os.fstat(file.fileno()).st_size
-            if before is None or not before.offset or before.mark_in(file) != before.mark:
+            fits = before and before.offset and before.mark_in(file) == before.mark
+            if not (before and fits) or (size > before.offset and self._is_overtaken(before)):
                 if before and version_of(path.stat()) != version_of(stat):
                     return 0  # It was rotated just now, and the next look finds where to.
                 top = Text(file, first := first_byte(file) or 0).between(first, first + 2000)
                 is_headless = bool(A_STAMP.search(first_of_a_table(lines_of(top))))
-                before = self._successor(self._predecessor(key, listed, is_headless), watch)
+                self._mind_replaced(key, file)
+                if before and before.is_rewound and is_headless:
+                    before = Cursor(
+                        before.stream, row=before.row - before.row % FILE_ROWS + 1, source=before.source
+                    )
+                else:
+                    before = self._successor(self._predecessor(key, listed, is_headless), watch)
                 before.first = before.offset = first
                 before.mark, before.dated = before.mark_in(file), False
-            cursor = structs.replace(before, inode=stat.st_ino, modified_ns=stat.st_mtime_ns)
+                before.crc, before.summed = 0, version_of(stat)
+            cursor = structs.replace(
+                before, inode=stat.st_ino, modified_ns=stat.st_mtime_ns, version=version_of(stat)
+            )
             cursor.target, cursor.is_gone = os.fsencode(os.path.realpath(path)), False
             text, pieces, start = Text(file, cursor.first), list[tuple[int, str]](), cursor.offset
-            lines = ""
+            lines, unended = "", None
             while cursor.offset - before.offset < room:
                 if not (more := text.whole_lines(cursor.offset, size)):
-                    pieces += self._end(key, listed, size, text, cursor)
+                    unended = text.between(cursor.offset, size) if cursor.offset < size else ""
                     break
                 lines, start = more, cursor.offset
                 parted = text.between(start - text.size("\r"), start) == "\r"
@@ -314,36 +413,76 @@ class FileSources:
                 cursor.row += len(taken := lines_of(pieces[-1][1]))
                 longest = text.size(max(taken, key=len, default=""))
                 cursor.line_bytes = min(max(cursor.line_bytes, longest), STEP_BYTES)
+            if before.crc is not None:
+                cursor.crc = crc_of(file, before.offset, cursor.offset, before.crc)
             if cursor.offset == cursor.first:
                 cursor.offset = 0  # Until it has a line, nothing tells its content from another's.
-            cursor.mark = cursor.mark_in(file)
+            cursor.mark, whole_mark = cursor.mark_in(file), mark_of(file, size, 0) if unended else b""
             if before.mark_in(file) != before.mark or text.between(start, start + text.size(lines)) != lines:
                 return 0  # It was truncated while it was read.
         source = printable(watch.source if watch.declared else os.fsdecode(cursor.source))
+        origin, owners = printable(str(path)), [watch.declared.name] if watch.declared else []
+        own_piece = self._claims.stamped(
+            Piece(key[0], origin, cursor.stream, cursor.row, b"", source), owners
+        )
         for row, lines in (each for each in pieces if each[1]):
-            piece = Piece(key[0], printable(str(path)), cursor.stream, row, text.body(lines), source)
-            self._spool.add(piece if lines[-1:] in "\r\n" else piece._replace(unended=row))
+            self._spool.add(own_piece._replace(row=row, body=text.body(lines)))
+        waiting = self._unended.pop(key, None)
+        if unended and unended.strip("\0\x1a\r\n "):
+            last = own_piece._replace(body=text.body(unended), unended=cursor.row)
+            is_resting = waiting and waiting.version == version_of(stat)
+            since_s = waiting.since_s if waiting and is_resting else time.monotonic()
+            if time.monotonic() - since_s < SETTLED_S:
+                self._unended[key] = _Unended(version_of(stat), since_s, last, size, whole_mark)
+            else:
+                self._spool.add(last)
+        if unended is not None and key not in self._unended:
+            cursor.done = version_of(stat)
         self._keep(key, cursor)
         return max(cursor.offset - before.offset, 0)
 
-    def _end(self, key: Key, listed: Listed, size: int, text: Text, cursor: Cursor) -> list[tuple[int, str]]:
-        """The unended line of a file that rests. That of a growing file just waits for its end."""
-        (stat, watch), (version, since_s) = listed, self._unended.pop(key, ((), 0.0))
-        is_named = watch.declared and key[1] in watch.globs and not watch.declared.whole_files
-        if key[1] == watch.path or is_named or cursor.offset >= size:
-            cursor.done = version_of(stat)
-            return []
-        since_s = since_s if version == version_of(stat) else time.monotonic()
-        if time.monotonic() - since_s < SETTLED_S:
-            self._unended[key] = version_of(stat), since_s
-            return []
-        cursor.done, last = version_of(stat), text.between(cursor.offset, size)
-        return [(cursor.row, last)] if last.strip("\0\x1a\r\n ") else []
+    def _mind_replaced(self, key: Key, file: IO[bytes]) -> None:
+        """A cursor knows nothing of a file that has only one unended line, such as a JSON document."""
+        waiting = self._unended.get(key)
+        if waiting and not self._cursors[key].offset and mark_of(file, waiting.size, 0) != waiting.mark:
+            self._spool.add(self._unended.pop(key).piece)
+
+    def _sum_files(self) -> bool:
+        """Returns whether any is to be read again."""
+        is_rewound = False
+        for key in [*self._sums]:
+            if not self._summer.has_room():
+                break
+            own = self._sums.pop(key)
+            if key in self._found:
+                with suppress(OSError):
+                    is_rewound |= self._sum(key, own)
+        return is_rewound
+
+    def _sum(self, key: Key, own: Sum | None) -> bool:
+        """Returns whether lines that it has read have changed."""
+        cursor = self._cursors[key]
+        with self._opener.open(Path(key[1])) as file:
+            own = self._summer.further(file, own or Sum(cursor.version, cursor.first), cursor.offset)
+            if cursor.mark_in(file) != cursor.mark:  # It was rotated just now.
+                return False
+            if own.offset < cursor.offset:
+                self._sums[key] = own
+                return False
+            if cursor.crc in (None, own.crc):
+                self._keep(key, structs.replace(cursor, crc=own.crc, summed=own.version))
+                return False
+        self._keep(key, structs.replace(cursor, offset=0, done=(), is_rewound=True))
+        return True
 
     def _note(self, key: Key, cursor: Cursor) -> None:
         for each in _names_of(key, self._cursors[key]) if key in self._cursors else ():
             self._kin[each].discard(key)
-        self._cursors[key] = cursor
+        before, self._cursors[key] = self._cursors.get(key), cursor
+        if before and (before.stream, before.row // FILE_ROWS) != (cursor.stream, cursor.row // FILE_ROWS):
+            self._sums.pop(key, None)
+        if cursor.offset and cursor.summed != cursor.version:
+            self._sums.setdefault(key, None)
         for each in _names_of(key, cursor):
             self._kin[each].add(key)
 
@@ -352,6 +491,8 @@ class FileSources:
         if cursor is None:
             for each in _names_of(key, self._cursors.pop(key)):
                 self._kin[each].discard(key)
+            self._sums.pop(key, None)
+            self._unended.pop(key, None)
             self._spool.db.execute("DELETE FROM cursors WHERE source = ? AND name = ?", stored)
         elif cursor != self._cursors.get(key):
             self._note(key, cursor)

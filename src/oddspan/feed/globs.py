@@ -5,10 +5,11 @@ only a rotation gives it. If such a file's content turns up elsewhere, the glob 
 """
 
 import glob
+import heapq
 import math
 import os
 import re
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from enum import IntEnum
 from fnmatch import fnmatchcase
@@ -34,6 +35,11 @@ _SEALED: Final = ".zip", ".zst", ".7z", ".lz4"
 _NOT_READY: Final = re.compile(r"\..*|.*(~|\.(tmp|temp|part|partial|filepart|crdownload))", re.I)
 _A_DAY: Final = re.compile(r"20\d\d([-_.T]?\d\d){0,4}|([0-3]\d[-_.]){2}20\d\d|\d\d((0[1-9]|1[012])[0-3]\d)?")
 """Or a part of one, as a folder's name."""
+_A_DATE: Final = re.compile(
+    r"/(20\d\d[-_./]?(0[1-9]|1[012])([-_./]?[0-3]\d([-_./T]?\d\d){0,3})?|([0-3]\d[-_.]){2}20\d\d"
+    r"|2\d(0[1-9]|1[012])[0-3]\d)(?=/|$)"
+)
+"""A month or a day, as one folder or several. A number alone may be a logger's."""
 
 Files = dict[str, os.stat_result]
 """By their absolute paths."""
@@ -61,6 +67,25 @@ def series_of(path: str) -> str:
     """Equal for the files of one folder whose names differ only by a rotation, or else only in numbers."""
     (home, name), plain = os.path.split(path), unnumbered(path)
     return os.path.join(home, kind_of(path) if plain == name or plain[:1].isdigit() else plain)
+
+
+@lru_cache(KEPT_NAMES)
+def undated_home(path: str) -> str:
+    """A file's folder, without the parts that are dates."""
+    return _A_DATE.sub("", os.path.dirname(path))
+
+
+def home_of(copy: str, originals: Iterable[str]) -> str:
+    """The undated folder in which a rotated file was written: the nearest original's, or else its own."""
+    own = undated_home(copy)
+
+    def nearness(home: str) -> tuple[int, bool]:
+        shared = os.path.commonpath([f"/{own}", f"/{home}"])
+        return len(shared), shared == os.path.normpath(home)
+
+    homes = heapq.nlargest(2, {*map(undated_home, originals)}, nearness)
+    is_certain = len(homes) == 1 or (homes and nearness(homes[0]) > nearness(homes[1]))
+    return homes[0] if is_certain else own
 
 
 def matching(*patterns: str) -> Files:
@@ -158,7 +183,7 @@ class Watch:
         self.copies = {}
         for pattern, after_ns in self._pinned.items():
             self.copies |= {x: stat for x, stat in matching(pattern).items() if stat.st_mtime_ns > after_ns}
-        self.found = {x: stat for x, stat in (found | self.copies).items() if not x.endswith(_SEALED)}
+        self.found = found | self.copies
         return self.found
 
     def _file(self, read_ns: int | None) -> Files:
@@ -185,7 +210,14 @@ class Watch:
         return matching(os.path.join(glob.escape(self.path), "*"))
 
     def takes(self, path: str) -> bool:
-        return self.rank != Rank.FOLDER or path in self.copies or unrotated(path).lower().endswith(_TABLES)
+        is_a_table = (
+            self.rank != Rank.FOLDER or path in self.copies or unrotated(path).lower().endswith(_TABLES)
+        )
+        return is_a_table and not is_sealed(path)
+
+    def ignores(self, path: str) -> bool:
+        own = self.declared.stated.ignore or () if self.declared else ()
+        return any(fnmatchcase(os.path.basename(path), each) for each in own)
 
     def subfolders(self) -> Iterator[str]:
         """Those of a fed folder that show any content."""
@@ -199,10 +231,15 @@ class Watch:
         """The files beside a declared source's that differ from one only in numbers, or by rotation."""
         if not self.declared:
             return {}
-        kinds, ignored = {*map(kind_of, self.found)}, self.declared.stated.ignore or ()
+        kinds = {*map(kind_of, self.found)}
         near = matching(*{os.path.join(glob.escape(os.path.dirname(path)), "*") for path in self.found})
         alike = (path for path in near.keys() - self.found.keys() if kind_of(path) in kinds)
-        return {x: near[x] for x in alike if not any(fnmatchcase(os.path.basename(x), y) for y in ignored)}
+        return {x: near[x] for x in alike if not self.ignores(x)}
+
+
+def is_sealed(path: str) -> bool:
+    """It is packed in a way that the feed does not read."""
+    return path.lower().endswith(_SEALED)
 
 
 def is_named(path: str, word: str) -> bool:

@@ -121,7 +121,7 @@ class Heads:
             )
         sql = "SELECT min(row) FROM openings WHERE stream = ? AND row > ?"
         (stop,) = self._db.execute(sql, (piece.stream, row)).fetchone()
-        file = Piece(piece.layer, piece.origin, piece.stream, start, b"", piece.source)
+        file = Piece(piece.layer, piece.origin, piece.stream, start, b"", piece.source, claim=piece.claim)
         return self._stored(file, text, earlier, stop, self._pins.proposer(piece))
 
     def _parsed(

@@ -6,18 +6,22 @@ does not come true by waiting. An operator can release them, which dates them an
 
 import json
 import logging
+import os
 import zlib
+from collections.abc import Iterable
 from enum import IntEnum
 from itertools import islice
 from typing import Final, NamedTuple
 
 from oddspan.feed.ahead import Remembered
+from oddspan.feed.globs import undated_home, unrotated
 from oddspan.feed.notices import Notices, gist_of
-from oddspan.feed.spool import FeedSpool, Piece
+from oddspan.feed.spool import MESSAGE, FeedSpool, Piece
 
 log = logging.getLogger(__name__)
 
 SHOWN_CAUSES: Final = 3
+SHOWN_SUBJECTS: Final = 40
 SAMPLE_BYTES: Final = 200
 
 
@@ -105,12 +109,13 @@ class Held:
 
 
 class HeldLines(NamedTuple):
-    """Those with one cause, as `oddspan held` shows them."""
+    """Those of one file or topic that have one cause and the same subjects, as `oddspan held` shows them."""
 
     cause: str
     """Of the latest."""
     lines: int
     sample: bytes
+    subjects: str
     keys: list[int]
 
     def release(self, spool: FeedSpool, now_us: int) -> None:
@@ -131,13 +136,26 @@ class HeldLines(NamedTuple):
 def by_cause(spool: FeedSpool) -> dict[str, HeldLines]:
     """Each under a short name that stays the same as further lines come."""
     found: dict[str, HeldLines] = {}
-    sql = "SELECT id, cause, lines, substr(body, 1, ?) FROM pieces WHERE held ORDER BY read_us, id"
-    for key, cause, lines, body in spool.db.execute(sql, (SAMPLE_BYTES,)):
-        before = found.get(name := name_of(cause), HeldLines("", 0, b"", []))
+    sql = "SELECT id, cause, lines, substr(body, 1, ?), origin, stream, subjects FROM pieces WHERE held"
+    for key, cause, lines, body, origin, stream, subjects in spool.db.execute(
+        f"{sql} ORDER BY read_us, id", (SAMPLE_BYTES,)
+    ):
+        logger = origin if stream == MESSAGE else os.path.join(undated_home(origin), unrotated(origin))
+        name = name_of(cause.removeprefix(origin), logger, subjects)
+        before = found.get(name, HeldLines("", 0, b"", "", []))
         before.keys.append(key)
-        found[name] = HeldLines(cause, before.lines + lines, body, before.keys)
+        found[name] = HeldLines(cause, before.lines + lines, body, subjects, before.keys)
     return found
 
 
-def name_of(cause: str) -> str:
-    return f"{zlib.crc32(gist_of(cause).encode(errors='replace')):08x}"
+def name_of(cause: str, *names: str) -> str:
+    """The cause's figures do not count, but those in the names do."""
+    text = "\0".join([gist_of(cause), *names])
+    return f"{zlib.crc32(text.encode(errors='replace')):08x}"
+
+
+def listed(subjects: Iterable[str]) -> str:
+    """As a piece keeps them."""
+    names = sorted({*subjects})
+    more = f" and {len(names) - SHOWN_SUBJECTS:,} more" * (len(names) > SHOWN_SUBJECTS)
+    return ", ".join(each[:SAMPLE_BYTES] for each in names[:SHOWN_SUBJECTS]) + more

@@ -90,7 +90,9 @@ class RowIntake:
                 held[cell] = cause
             kept[cell] &= not np.isnan(values[cell])
             taken.values[cell] = taken.blanked[cell] = np.nan
-        faults += ((int(lines[x]), Fault(cause, (outlets[cells[x]].column,))) for x, cause in held.items())
+        for cell, cause in held.items():
+            subjects = frozenset([self._roster.names[terms["sensor"][cell]]])
+            faults.append((int(lines[cell]), Fault(cause, (outlets[cells[cell]].column,), subjects)))
         return [*self._deliveries(taken, kept, terms["way"])], faults
 
     def _terms_of(self, cells: Ints, revisions: Ints) -> NDArray[np.void]:

@@ -9,14 +9,14 @@ import re
 import zlib
 from collections.abc import Iterator, Sequence
 from fnmatch import fnmatchcase
-from functools import cached_property, lru_cache
+from functools import cached_property, lru_cache, partial
 from pathlib import Path
 from typing import Final, NamedTuple
 
 import numpy as np
 
 from oddspan.errors import UserError
-from oddspan.feed.meanings import Cell, HabitsOf, Moment, NumberReader, TimeReader
+from oddspan.feed.meanings import Cell, HabitsOf, Moment, NumberReader, TimeReader, as_compared
 from oddspan.feed.rosters import Bearers, LiveRoster
 from oddspan.feed.spool import Layer
 from oddspan.readings.columns import role, sensor_and_unit, temperature_unit
@@ -57,14 +57,22 @@ class Outlet(NamedTuple):
     label: str
     """Of its unit."""
     late_s: float | None
-    beside: int
-    """For a row's own temperature, the column of the reading that it belongs to."""
 
 
 class Fault(NamedTuple):
     cause: str
     columns: tuple[int, ...] = ()
     """If the row's others are read."""
+    subjects: frozenset[str] = frozenset()
+    """The names of the sensors or the columns that it is about."""
+
+
+class FaultError(UserError):
+    """Its row is held whole."""
+
+    def __init__(self, fault: Fault) -> None:
+        super().__init__(fault.cause)
+        self.fault = fault
 
 
 class Row(NamedTuple):
@@ -97,13 +105,14 @@ class ColumnLayout:
         roles = declared.sensor_column, declared.value_column, declared.unit_column
         self.sensor, self.value, self._unit = (None if x is None else self._column(x) for x in roles)
         self._warmth = self._find(declared.temperature_column)
-        self._only = {self._column(key): {*map(_text, cells)} for key, cells in declared.only.items()}
+        self._only = {self._column(key): {*map(as_compared, cells)} for key, cells in declared.only.items()}
         blanked = (n - 1 for n, cell in given.items() if not cell and n - 1 not in self._doubts)
         taken = {*self.clock, self.sensor, self.value, self._unit, self._warmth, *self._only, *blanked}
         self._others = [n for n in range(len(self.headings)) if n not in taken]
         self.width = max(n for n, cell in enumerate(self.headings, 1) if cell or n - 1 in self.clock)
         self._renamed = Index([*declared.sensors, *declared.thermometers], "name", "its declaration")
         self.plan = lru_cache(KEPT_PLANS)(self._planned)
+        self._is_passed_over = lru_cache(KEPT_PLANS)(partial(_is_passed_over, declared, roster))
         self.notices: list[str] = []
         self.spare_names: list[str] = []
         self.fed: set[str] = set()
@@ -126,6 +135,7 @@ class ColumnLayout:
         if isinstance(key, int):
             return key - 1 if 0 < key <= len(self.headings) else None
         found = [n for n, cell in enumerate(self.headings) if key and cell.casefold() == key.casefold()]
+        found = [n for n in found if self.headings[n] == key] or found
         if len(found) > 1:
             raise UserError(f"the column {key!r} appears twice")
         return found[0] if found else None
@@ -141,10 +151,7 @@ class ColumnLayout:
     # Which sensor each cell belongs to
 
     def ignores(self, name: str) -> bool:
-        own = self._stated.ignore or ()
-        return (
-            name in own or name in (self._site.ignore or ()) or any(fnmatchcase(name, each) for each in own)
-        )
+        return _ignores(self._stated, self._site, name)
 
     def _planned(self, name: str | None, unit: str) -> _Plan:
         """For the rows that have this name in `sensor_column`, and this unit in `unit_column`."""
@@ -165,7 +172,7 @@ class ColumnLayout:
             assert self._warmth is not None
             labels = [temperature_unit(self.headings[self._warmth].rpartition(".")[2]) or ""]
             labels = [each.strip("_ ([") for each in labels]
-            self._add_warmth(plan, self._warmth, [each.bearers], labels, each.column)
+            self._add_warmth(plan, self._warmth, [each.bearers], labels)
         if self.value is None:
             try:
                 self._settle_units(plan)
@@ -199,15 +206,22 @@ class ColumnLayout:
         for sensor in (each[0][0] for each in found if self._roster.is_on_the_mesh(each[0][0])):
             if not any(map(self.ignores, names)):
                 plan.faults.append(
-                    (column, Fault(f"it has {on_the_mesh(self._roster.site, sensor)}", (column,)))
+                    (
+                        column,
+                        Fault(
+                            f"it has {on_the_mesh(self._roster.site, sensor)}",
+                            (column,),
+                            frozenset(names[-1:]),
+                        ),
+                    )
                 )
             return None
         bearers = [self._bearers([number for number, _ in each]) for each in found]
         labels = [*labels, *(each[0][1] for each in found)]
         if layer == Layer.TEMPERATURES:
-            return self._add_warmth(plan, column, bearers, labels, column)
+            return self._add_warmth(plan, column, bearers, labels)
         label = self._label(column, labels)
-        plan.outlets.extend(Outlet(column, layer, x, label, declared.late_seconds, column) for x in bearers)
+        plan.outlets.extend(Outlet(column, layer, x, label, declared.late_seconds) for x in bearers)
 
     def _bearers(self, found: list[int]) -> Bearers:
         """A sensor with a shorter name has the logger's earlier records only if this logger has fed it."""
@@ -225,33 +239,37 @@ class ColumnLayout:
             units_among([x for x in own if x not in (self._site.ignore_units or ())], self._stated)[:1]
         )
 
-    def _add_warmth(
-        self, plan: _Plan, column: int, whose: list[Bearers], labels: list[str], beside: int
-    ) -> None:
+    def _add_warmth(self, plan: _Plan, column: int, whose: list[Bearers], labels: list[str]) -> None:
         label = self._label(column, labels, self._layer == Layer.TEMPERATURES)
         if not is_other_than_celsius(label):
             late_s = self.declared.late_seconds
-            plan.outlets.extend(Outlet(column, Layer.TEMPERATURES, x, "", late_s, beside) for x in whose)
+            plan.outlets.extend(Outlet(column, Layer.TEMPERATURES, x, "", late_s) for x in whose)
         elif self._roster.needs_warmth:
             cause = f"{shown(self.headings[column])} is in {label}, and no unit is converted; send °C"
-            plan.faults.append((column, Fault(cause, (column,))))
+            sensors = frozenset(self._roster.names[each[-1]] for each in whose)
+            plan.faults.append((column, Fault(cause, (column,), sensors)))
 
     def _leave(self, plan: _Plan, column: int, names: list[str], is_a_sensor: bool = False) -> None:
         """A column or a name that is no sensor's."""
         name = names[-1]
         if any(map(self.ignores, [*names, name.rpartition(" (")[0] or name, re.split(r"[.\[]", name)[0]])):
             return
+        hint = ""
+        if self.value is None and self.sensor is not None and not is_a_sensor:
+            hint = f"if it is the reading, {how_to_set('value_column')}; "
         if is_a_sensor or any(name == x or fnmatchcase(name, x) for x in self.declared.spare):
-            self.spare_names += [name] * (not is_a_sensor)
+            self.spare_names += [name] * bool(name and not is_a_sensor)
             cure = f"if it is another's name or a temperature, {how_to_set('sensors or thermometers')}; "
             cure *= bool(self.declared.name)
-            fault = Fault(f"{self._roster.index.why_not(name)}; {cure}{self._how_to_pass(name)}", (column,))
+            fault = Fault(
+                f"{self._roster.index.why_not(name)}; {hint}{cure}{self._how_to_pass(name)}", (column,)
+            )
         elif not name:
             cure = how_to_add(self._stated, headings={column + 1: ""})
             fault = Fault(f"column {column + 1} has no heading; to pass it over, {cure}")
         else:
-            fault = Fault(self._objection(name, "is neither mapped nor ignored"))
-        plan.faults.append((column, fault))
+            fault = Fault(self._objection(name, "is neither mapped nor ignored", hint))
+        plan.faults.append((column, fault._replace(subjects=frozenset([name] * bool(name)))))
 
     def _settle_units(self, plan: _Plan) -> None:
         """Beside a label that is no unit, `N` and `in` are places."""
@@ -289,18 +307,20 @@ class ColumnLayout:
 
     def is_wanted(self, cells: Sequence[Cell]) -> bool:
         """Nobody has confirmed a proposal, so what its `only` leaves out is held."""
+        if len(cells) == self.width and self._is_passed_over(self.name_in(cells)):
+            return False
         for column, wanted in self._only.items() if len(cells) >= self.width else ():
-            if (cell := _text(cells[column])) not in wanted:
+            if (cell := as_compared(cells[column])) not in wanted:
                 if self.declared.name:
                     return False
                 if cell:
                     raise UserError(self._objection(self.headings[column], f"is {shown(cell)}"))
         return True
 
-    def _objection(self, name: str, fact: str) -> str:
+    def _objection(self, name: str, fact: str, hint: str = "") -> str:
         only = f"only = {{{json.dumps(name, ensure_ascii=False)} = …}}"
         cause = f"{shown(name)} {fact}, which may mean that a value is bad or is another quantity"
-        return f"{cause}; if it does, give its source's declaration {only}; {self._how_to_pass(name)}"
+        return f"{cause}; if it does, give its source's declaration {only}; {hint}{self._how_to_pass(name)}"
 
     def _how_to_pass(self, name: str) -> str:
         stated = self._stated if self.declared.name else self._site
@@ -319,18 +339,19 @@ class ColumnLayout:
                 raise UserError(f"this short row may have been cut; {cure}")
             cells = [*cells, *[""] * (self.width - len(cells))]
             return self.row(cells, habits, columns) if self.is_wanted(cells) else None
-        if any(map(_text, cells[len(self.headings) :])):
+        if any(map(as_compared, cells[len(self.headings) :])):
             raise UserError(f"it has {len(cells)} cells, but its header {len(self.headings)}")
         outlets, faults = self.plan(
             self.name_in(cells), "" if self._unit is None else str(cells[self._unit]).strip()
         )
-        found = [x for n, x in faults if n < len(cells) and _text(cells[n])]
+        found = [x for n, x in faults if n < len(cells) and as_compared(cells[n])]
         for fault in found:
             if not fault.columns:
-                raise UserError(fault.cause)
+                raise FaultError(fault)
         if columns:
             wanted = {*columns}
-            outlets = [x for x in outlets if x.column in wanted or x.beside in wanted]
+            cold = {(Layer.TEMPERATURES, x.bearers) for x in outlets if x.column in wanted}
+            outlets = [x for x in outlets if x.column in wanted or (x.layer, x.bearers) in cold]
             found = [x for x in found if x.columns[0] in wanted]
         values, doubts = self.numbers.read([cells[x.column] for x in outlets], habits)
         if not self._missing.isdisjoint(values):
@@ -348,9 +369,36 @@ class ColumnLayout:
                 yield index, words.doubt(marker, [marker])
 
 
-def _text(cell: Cell | bool) -> str:
-    """As `only` compares it."""
-    return cell.strip().casefold() if isinstance(cell, str) else json.dumps(cell).removesuffix(".0")
+def is_ruled_out(declared: Declaration, roster: LiveRoster, cells: dict[str, Cell], is_whole: bool) -> bool:
+    """Whether `only` or `ignore` passes over a JSON record that has no layout, as it lacks a declared key.
+
+    A misspelt key of `only` must cost no reading. So a record that lacks one is passed over only if it
+    `is_whole`, and has no value.
+    """
+    own = {key.casefold(): cell for key, cell in cells.items()}
+    has_no_value = is_whole and declared.value_column and declared.value_column.casefold() not in own
+    for key, wanted in declared.only.items() if declared.name else ():
+        cell = cells.get(key, own.get(key.casefold()))
+        if has_no_value if cell is None else as_compared(cell) not in map(as_compared, wanted):
+            return True
+    name = cells.get(declared.sensor_column or "") if declared.sensor_column else None
+    return name is not None and _is_passed_over(declared, roster, str(name).strip())
+
+
+def _ignores(stated: ReadingsSettings, site: ReadingsSettings, name: str) -> bool:
+    own = stated.ignore or ()
+    return name in own or name in (site.ignore or ()) or any(fnmatchcase(name, each) for each in own)
+
+
+def _is_passed_over(declared: Declaration, roster: LiveRoster, name: str | None) -> bool:
+    """Whether `ignore` has a row's sensor or device, while no sensor has that name or a key of it."""
+    if (
+        not (name and _ignores(declared.stated, roster.site.settings.readings, name))
+        or roster.index.get(name) is not None
+    ):
+        return False
+    names = (each.casefold() for each in (*roster.names, *declared.sensors, *declared.thermometers))
+    return not any(f"{each}.".startswith(f"{name.casefold()}.") for each in names)
 
 
 def _in_both_widths(numbers: Sequence[float]) -> set[float]:

@@ -5,6 +5,7 @@ import os
 import time
 from collections.abc import Callable, Iterator
 from functools import cache
+from itertools import filterfalse
 from pathlib import Path
 from typing import Final
 
@@ -15,6 +16,7 @@ from oddspan.feed.globs import (
     Watch,
     glob_of,
     is_named,
+    is_sealed,
     kind_of,
     series_of,
     unnumbered,
@@ -60,7 +62,8 @@ class FileListing:
             for path, stat in own.items():
                 rivals = owners.setdefault((stat.st_dev, stat.st_ino), [])
                 if (layer := route(path)) is None or not watch.takes(path):
-                    unread_files[path] = stat
+                    if not watch.ignores(path):
+                        unread_files[path] = stat
                 elif all(theirs == rank != Rank.DECLARED and other != layer for theirs, other in rivals):
                     rivals.append((rank, layer))
                     found[layer, path] = Listed(stat, watch)
@@ -103,7 +106,9 @@ class FileListing:
         return route
 
     def _unread(self, unread: list[str], outside: list[str], found: dict[Key, Listed]) -> Iterator[str]:
-        for path in unread:
+        for path in filter(is_sealed, unread):
+            yield f"{path} is not read; if it has records, unpack it, or pack it as .gz, .bz2 or .xz"
+        for path in filterfalse(is_sealed, unread):
             cause = "it is no .csv, .dat or .txt, or may belong to a source of another kind"
             yield f"{path} is not read, as {cause}; if it has records, give it to the feed by its name"
         for path in outside:

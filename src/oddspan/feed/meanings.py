@@ -4,6 +4,7 @@ A cell that has two meanings is read as its source declares. An undeclared sourc
 habits, or else by `[readings]`. If nothing decides, it is held.
 """
 
+import json
 import re
 from collections.abc import Callable, Sequence
 from contextlib import suppress
@@ -36,6 +37,11 @@ _ZONED: Final = re.compile(r"2\d{3}-\d\d-\d\d[T ]\d\d:\d\d:\d\d(\.\d+)?(Z|[+-]\d
 Cell = str | int | float
 """A number of JSON has one meaning under any decimal mark."""
 HabitsOf = Callable[[], Habits]
+
+
+def as_compared(cell: Cell | bool) -> str:
+    """As `only` compares it."""
+    return cell.strip().casefold() if isinstance(cell, str) else json.dumps(cell).removesuffix(".0")
 
 
 class NumberReader:

@@ -23,9 +23,10 @@ from paho.mqtt.reasoncodes import ReasonCode
 from paho.mqtt.subscribeoptions import SubscribeOptions
 
 from oddspan.errors import UserError
+from oddspan.feed.claims import Claims
 from oddspan.feed.notices import Notices
 from oddspan.feed.passwords import Passwords
-from oddspan.feed.sources import FeedOptions, Wiring, tls_context
+from oddspan.feed.sources import Wiring, tls_context
 from oddspan.feed.spool import MESSAGE, FeedSpool, Layer, Piece, Session
 from oddspan.settings.brokers import Broker
 
@@ -62,12 +63,14 @@ class _Arrival(NamedTuple):
 def mqtt_sources(
     wiring: Wiring, passwords: Passwords, spool: FeedSpool, notices: Notices, wake: Callable[[], None]
 ) -> list["MqttSource"]:
-    options, topics = wiring.options, wiring.topics
+    topics = wiring.topics
     given = {key: broker for key, (broker, _) in topics.items()}
     with spool.transaction():
         sessions = [_session(spool, *key, given, name) for key, (_, name) in topics.items()]
+        for session, key in zip(sessions, topics, strict=True):
+            session.declared = wiring.names_at(*key)
     sources = [
-        MqttSource(broker, session, _narrower(session, sessions), options, passwords, spool, notices, wake)
+        MqttSource(broker, session, _narrower(session, sessions), wiring, passwords, spool, notices, wake)
         for session, broker in zip(sessions, given.values(), strict=True)
     ]
     successors, every = [*sources], spool.state.sessions
@@ -76,7 +79,7 @@ def mqtt_sources(
         if same := next((each for each in given.values() if each[:3] == old[:3]), None):
             old = same._replace(topic=old.topic)
             sources.append(
-                MqttSource(old, session, others, options, passwords, spool, notices, wake, successors)
+                MqttSource(old, session, others, wiring, passwords, spool, notices, wake, successors)
             )
     return sources
 
@@ -90,8 +93,8 @@ def _broker(session: Session) -> Broker:
 def _narrower(session: Session, among: list[Session]) -> list[str]:
     """A message belongs to the narrower topic, as when the temperatures' lies under the readings'."""
     own, others = _broker(session), (_broker(each) for each in among if each.layer != session.layer)
-    topics = (each.topic for each in others if each[:3] == own[:3])
-    return [each for each in topics if _lies_within(each, own.topic) and not _lies_within(own.topic, each)]
+    topics = (each.filter for each in others if each[:3] == own[:3])
+    return [each for each in topics if _lies_within(each, own.filter) and not _lies_within(own.filter, each)]
 
 
 def _lies_within(inner: str, outer: str) -> bool:
@@ -136,16 +139,16 @@ class MqttSource:
         broker: Broker,
         session: Session,
         others: Sequence[str],
-        options: FeedOptions,
+        wiring: Wiring,
         passwords: Passwords,
         spool: FeedSpool,
         notices: Notices,
         wake: Callable[[], None],
         successors: Sequence["MqttSource"] = (),
     ) -> None:
-        self._broker, self._session, self._others, self._options = broker, session, others, options
+        self._broker, self._session, self._others = broker, session, others
         self._spool, self._notices, self._wake, self._successors = spool, notices, wake, successors
-        self._passwords = passwords
+        self._options, self._passwords, self._claims = wiring.options, passwords, Claims(wiring)
         self._arrived: deque[_Arrival] = deque()
         self._spooled: deque[_Arrival] = deque()
         self._unacknowledged = self._connection = 0
@@ -169,7 +172,7 @@ class MqttSource:
         arrived = [self._arrived.popleft() for _ in range(min(len(self._arrived), STEP_MESSAGES))]
         with self._spool.transaction():
             for piece in filter(None, (each.piece for each in arrived)):
-                self._spool.add(piece)
+                self._spool.add(self._claims.stamped(piece, self._session.declared))
             self._session.begun = self._begun
             if self._has_ended and self._session in self._spool.state.sessions:
                 self._spool.state.sessions.remove(self._session)

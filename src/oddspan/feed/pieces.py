@@ -23,21 +23,24 @@ from typing import Final
 from msgspec import msgpack
 
 from oddspan.errors import UserError
-from oddspan.feed.ahead import AheadRecords
+from oddspan.feed.ahead import AHEAD_US, AheadRecords
+from oddspan.feed.claims import claim_of
+from oddspan.feed.devices import Devices
 from oddspan.feed.habits import Habits, Loggers, source_of
 from oddspan.feed.heads import Head, Heads, Opening
-from oddspan.feed.held import Held, Stage
+from oddspan.feed.held import Held, Stage, listed
 from oddspan.feed.intake import RowIntake, SourcedRecords
-from oddspan.feed.layout import ColumnLayout, Fault
+from oddspan.feed.layout import ColumnLayout, Fault, FaultError, Row, is_ruled_out
 from oddspan.feed.meanings import Cell, HabitsOf
 from oddspan.feed.messages import documents, flattened, is_json, records_in, row_of
 from oddspan.feed.notices import Notices, gist_of
 from oddspan.feed.pins import Pins
+from oddspan.feed.presets import Record
 from oddspan.feed.repeated_hour import AutumnHours, Passage
 from oddspan.feed.revision_intervals import RevisionIntervals
 from oddspan.feed.rosters import LiveRoster
 from oddspan.feed.sources import Wiring
-from oddspan.feed.spool import FILE_ROWS, MESSAGE, Piece
+from oddspan.feed.spool import FILE_ROWS, MESSAGE, Layer, Piece
 from oddspan.feed.text import A_STAMP, lines_of
 from oddspan.readings.numerals import NOT_A_NUMBER, is_number
 from oddspan.readings.temperatures import reworded
@@ -64,6 +67,7 @@ _UNENDED: Final = (
     "the last line has no line end, and may have been cut;"
     " if this source's files arrive whole, declare it with whole_files = true"
 )
+_ORPHANED: Final = "this came for [sources.{}], which the site no longer has; declare that again to read it"
 _WAITS: Final = "this time is near the end of summer time, and waits for earlier lines that are read again"
 
 
@@ -100,7 +104,13 @@ class _Part:
     def add(self, row: int, fault: Fault) -> None:
         if (known := self.faults.setdefault(row, fault)).columns and known is not fault:
             columns = tuple(sorted({*known.columns, *fault.columns}))
-            self.faults[row] = known._replace(columns=columns) if fault.columns else fault
+            both = Fault(known.cause, columns, known.subjects | fault.subjects)
+            self.faults[row] = both if fault.columns else fault
+
+    @cached_property
+    def former_source(self) -> str | None:
+        """The one that it is of, if the site no longer declares that."""
+        return None if self.declared else next(iter(claim_of(self.piece.claim).owners), None)
 
 
 class PieceReader:
@@ -119,7 +129,7 @@ class PieceReader:
         self._pins = Pins(spool, roster, wiring, shares_warmth)
         self._heads = Heads(spool, self._pins, roster)
         self._intake = RowIntake(intervals, roster, notices)
-        self._loggers, self._autumn = Loggers(spool), AutumnHours(spool)
+        self._loggers, self._autumn, self._devices = Loggers(spool), AutumnHours(spool), Devices(spool)
         self._tidy_s = 0.0
 
     @property
@@ -166,12 +176,12 @@ class PieceReader:
     def _together(self, pieces: list[Piece], came_us: int | None) -> list[SourcedRecords]:
         self._places: list[tuple[_Part, int]] = []
         """Of each line of the intake."""
-        parts = [part for piece in pieces for part in self._parts(piece)]
+        parts = [x for piece in pieces for own in self._pins.claims.copies(piece) for x in self._parts(own)]
         for part in parts:
             try:
                 self._message(part) if part.lines is None else self._file(part)
             except Exception as error:
-                part.lines, part.shape, part.faults = None, "none", {part.piece.row: Fault(_cause_of(error))}
+                part.lines, part.shape, part.faults = None, "none", {part.piece.row: _fault_of(error)}
         deliveries, faults = self._intake.finish(
             AheadRecords(self._db, self._came_us, self._is_again, pieces[0].released)
         )
@@ -217,6 +227,7 @@ class PieceReader:
         self._table(part, piece.row, lines)
 
     def _message(self, part: _Part) -> None:
+        _require_source(part)
         # A program in C may send its string's end along.
         text = as_text(io.BytesIO(part.piece.body), self._encoding(part), "replace").read().rstrip("\0\r\n")
         if not text.strip():
@@ -231,7 +242,7 @@ class PieceReader:
             self._table(part, 1, lines_of(f"{_ZONED_FRACTION.sub('.', text)}\n"))
 
     def _json(self, part: _Part, text: str) -> None:
-        piece, form = part.piece, part.declared or _PLAIN_JSON
+        form = part.declared or _PLAIN_JSON
         part.shape = f"{form.format} {form.records}"
         records, is_wanted = [x for each in documents(text) for x in records_in(each, form)], part.wanted()
         for row, record in enumerate(records, 1):
@@ -240,13 +251,28 @@ class PieceReader:
                     continue
                 if isinstance(record, UserError):
                     raise record
-                fields = dict(flattened(record.fields))
-                declared = part.declared or self._pins.of_keys(piece, fields)
-                header, cells = row_of(record, fields, declared, piece.origin)
-                layout = self._pins.layout(declared, header)
-                self._row(part, row, layout, cells, self._habits(part, layout, [cells]))
+                self._record(part, row, record)
             except Exception as error:
-                part.add(row, Fault(_cause_of(error)))
+                part.add(row, _fault_of(error))
+
+    def _record(self, part: _Part, row: int, record: Record) -> None:
+        fields = dict(flattened(record.fields))
+        declared = part.declared or self._pins.of_keys(part.piece, fields)
+        header, cells = row_of(record, fields, declared, part.piece.origin)
+        if record.device and record.device in (declared.stated.ignore or ()):
+            return
+        try:
+            if record.fault:
+                raise UserError(record.fault)
+            layout = self._pins.layout(declared, header)
+        except UserError:
+            if is_ruled_out(
+                declared, self._roster, dict(zip(header.cells, cells, strict=True)), not record.fault
+            ):
+                return
+            raise
+        device = record.device if declared.sensor_column == "device" else ""
+        self._row(part, row, layout, cells, self._habits(part, layout, [cells]), device)
 
     def _table(self, part: _Part, first: int, lines: list[str], is_open: bool = False) -> None:
         """An opening must not keep a line that `is_open`, as more may be added to it."""
@@ -270,20 +296,22 @@ class PieceReader:
             if not line.strip():
                 continue
             if row < opening.first:
-                cause = head.hidden.get(row - opening.start) if isinstance(head, Head) else None
+                fault: Fault | None = Fault(
+                    head.hidden.get(row - opening.start, "") if isinstance(head, Head) else ""
+                )
             else:
                 own = head if isinstance(head, Head) else None
-                cause = head if isinstance(head, str) else ""
+                fault = Fault(head if isinstance(head, str) else "")
                 if own and is_wanted(row):
-                    cause = self._line(part, row, own, line, habits)
-                if cause is not None and row > opening.start and self._heads.is_header(own, line):
+                    fault = self._line(part, row, own, line, habits)
+                if fault is not None and row > opening.start and self._heads.is_header(own, line):
                     return row
-            if cause and is_wanted(row):
-                part.add(row, Fault(cause))
+            if fault and fault.cause and is_wanted(row):
+                part.add(row, fault)
         return 0
 
-    def _line(self, part: _Part, row: int, head: Head, line: str, habits: HabitsOf) -> str | None:
-        """None if it is a record. Otherwise why it is held, or nothing for a remark."""
+    def _line(self, part: _Part, row: int, head: Head, line: str, habits: HabitsOf) -> Fault | None:
+        """None if it is a record. Otherwise why it is held, which has no cause for a remark."""
         if "\0" in line:  # A loss of power has left a block unwritten.
             cut, _, line = line.rpartition("\0")
             if cut.strip("\0"):
@@ -294,10 +322,10 @@ class PieceReader:
                 raise UserError("a quote is left open")
             self._row(part, row, head.layout, cells, habits)
         except Exception as error:
-            cause, starts_as_a_number = _cause_of(error), line.lstrip('" ')[:1].isdigit()
+            fault, starts_as_a_number = _fault_of(error), line.lstrip('" ')[:1].isdigit()
             has_figures = starts_as_a_number or A_STAMP.search(line) or any(map(is_number, cells))
             is_known = head.is_ignored(line) or line.strip() in map(str.strip, head.lines)
-            return cause if (has_figures or part.piece.stream == MESSAGE) and not is_known else ""
+            return fault if (has_figures or part.piece.stream == MESSAGE) and not is_known else Fault("")
         return None
 
     # From rows to records
@@ -321,8 +349,16 @@ class PieceReader:
         return habits
 
     def _row(
-        self, part: _Part, row: int, layout: ColumnLayout, cells: Sequence[Cell], habits: HabitsOf
+        self,
+        part: _Part,
+        row: int,
+        layout: ColumnLayout,
+        cells: Sequence[Cell],
+        habits: HabitsOf,
+        device: str = "",
     ) -> None:
+        """A `device` is given if the row's sensors go by that one's name."""
+        _require_source(part)
         if not layout.is_wanted(cells):
             return
         (time_us, second_us, is_zoned, nears_autumn) = layout.moment(cells, self._came_us, habits)
@@ -340,6 +376,8 @@ class PieceReader:
                 )
         if not found:
             return
+        if device and not part.piece.released and time_us <= self._came_us + AHEAD_US:
+            self._refuse_namesakes(layout, found, device, time_us)
         self._intake.add(time_us, found)
         self._places.append((part, row))
         for fault in found.faults:
@@ -356,6 +394,14 @@ class PieceReader:
         while layout.notices:
             self._notices.warn(self._worded(part, layout.notices.pop()))
 
+    def _refuse_namesakes(self, layout: ColumnLayout, found: Row, device: str, time_us: int) -> None:
+        own = (x.bearers[-1] for x in found.outlets if x.layer == Layer.READINGS)
+        sensors, stated = frozenset(self._roster.names[each] for each in own), layout.declared.stated
+        if other := self._devices.namesake(sensors, device, time_us, stated.ignore or ()):
+            cause = f"the devices {' and '.join(sorted([device, other]))} both send as {min(sensors)}"
+            cure = f"for the one that is not this site's, {how_to_add(stated, ignore=['ITS EUI'])}"
+            raise FaultError(Fault(f"{cause}; {cure}", (), frozenset([min(sensors), device])))
+
     # What is left
 
     def _is_ignored(self, part: _Part) -> bool:
@@ -369,6 +415,8 @@ class PieceReader:
 
     def _worded(self, part: _Part, cause: str, row: int | None = None) -> str:
         cause = _OF_AN_IMPORT.sub("", cause)
+        if part.former_source:
+            cause = _ORPHANED.format(part.former_source)
         if part.declared:
             cause = cause.replace("[readings]", f"[sources.{part.declared.name}]")
         elif part.piece.layer:
@@ -382,6 +430,7 @@ class PieceReader:
             sorted(faults), lambda row: (gist_of(faults[row].cause), faults[row].columns)
         ):
             rows, own = [*run], piece._replace(columns=msgpack.encode(columns) if columns else piece.columns)
+            own = own._replace(subjects=listed(x for row in rows for x in faults[row].subjects))
             if part.lines is None:
                 own = own._replace(rows=msgpack.encode((part.shape, rows)))
                 row = piece.row * (piece.stream != MESSAGE)
@@ -397,8 +446,18 @@ class PieceReader:
             yield own, self._worded(part, faults[rows[0]].cause, row), len(rows)
 
 
-def _cause_of(error: Exception) -> str:
+def _require_source(part: _Part) -> None:
+    """Nothing is guessed of what came for a declared source. Only its heads are still noted."""
+    if part.former_source:
+        raise UserError(_ORPHANED.format(part.former_source))
+
+
+def _fault_of(error: Exception) -> Fault:
     """Whatever a line makes a reader raise, it costs only that line. A fault of the spool is not its own."""
     if isinstance(error, sqlite3.Error):
         raise error
-    return str(error) if isinstance(error, UserError) else f"this cannot be read ({type(error).__name__})"
+    if isinstance(error, FaultError):
+        return error.fault
+    return Fault(
+        str(error) if isinstance(error, UserError) else f"this cannot be read ({type(error).__name__})"
+    )

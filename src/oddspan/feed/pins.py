@@ -7,11 +7,12 @@ to which it has given a role becomes a sensor's.
 import hashlib
 import logging
 from collections.abc import Callable, Sequence
-from functools import cache, lru_cache
+from functools import cache
 from typing import Final
 
 from msgspec import msgpack
 
+from oddspan.feed.claims import Claims, claim_of
 from oddspan.feed.layout import ColumnLayout, Header
 from oddspan.feed.meanings import Cell
 from oddspan.feed.presets import PRESETS
@@ -27,7 +28,6 @@ log = logging.getLogger(__name__)
 MOST_SHOWN: Final = 20
 SHOWN_CHARS: Final = 500
 KEPT_LAYOUTS: Final = 256
-KEPT_ORIGINS: Final = 1 << 16
 
 
 class Pins:
@@ -41,7 +41,7 @@ class Pins:
         self._filled = {
             x.name: PRESETS[x.format].filled(x) if x.format in PRESETS else x for x in wiring.declared
         }
-        self._owner = lru_cache(KEPT_ORIGINS)(wiring.owner)
+        self.claims = Claims(wiring)
         self._proposer = cache(lambda layer, shares: Proposer(roster, Layer(layer), shares))
         self._terms = cache(
             lambda *key: hashlib.sha256(repr((key, self._proposer(*key).usual)).encode()).digest()[:8]
@@ -49,12 +49,12 @@ class Pins:
         self._pinned: dict[tuple[object, ...], ProposedForm] = {}
         self.layouts: dict[tuple[int, Header], ColumnLayout] = {}
         shown = spool.recall("pins", list[tuple[Piece, str]]) or []
-        self.shown = [(piece, text) for piece, text in shown if not self.declared(piece)]
+        self.shown = [(piece, text) for piece, text in shown if not self.claims.copies(piece)[0].claim]
         """The latest pins of the files and topics that are still undeclared, for the status."""
 
     def declared(self, piece: Piece) -> Declaration | None:
-        """By where it came from. So a declaration mends what its source had held while it had none."""
-        return self._filled.get(self._owner(piece.origin, piece.stream == MESSAGE, piece.source))
+        """Of one of a piece's `copies`."""
+        return next(map(self._filled.get, claim_of(piece.claim).owners), None)
 
     def proposer(self, piece: Piece) -> Proposer:
         return self._proposer(piece.layer, self._shares_warmth())

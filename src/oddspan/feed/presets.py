@@ -22,36 +22,43 @@ class Record(NamedTuple):
     units: tuple[str, ...] = ()
     """Of its fields."""
     logger: tuple[str, ...] = ()
+    device: str = ""
+    """What tells its sender from others of the same name."""
+    fault: str = ""
+    """Why it is held, unless its source passes it over."""
 
 
 Records = Iterator[Record | UserError]
 
 
-def _uplink(decoded: Any, port: int | None, **envelope: Any) -> Records:
+def _uplink(decoded: Any, port: int | None, sender: str | None, **envelope: Any) -> Records:
     """Port 0 has only the network's own commands."""
-    if isinstance(decoded, dict) and decoded.keys().isdisjoint(envelope):
-        yield Record(envelope | decoded)
-    elif isinstance(decoded, dict):
-        yield UserError(f"its decoder must not write any of the keys {', '.join(envelope)}")
+    if isinstance(decoded, dict) and decoded:
+        own = {f"codec.{key}" if key in envelope else key: each for key, each in decoded.items()}
+        yield Record(envelope | own, device=str(sender or ""))
     elif port:
-        yield UserError(
-            f"an uplink of {envelope['device']!r} is not decoded; give the device a codec that works"
-        )
+        fault = f"an uplink of {envelope['device']!r} is not decoded; give the device a codec that works"
+        yield Record(envelope, device=str(sender or ""), fault=fault)
 
 
 def _chirpstack(event: dict[str, Any]) -> Records:
     device = event["deviceInfo"]
     if "object" in event or "fPort" in event:
         names = {"device": device.get("deviceName"), "device_eui": device.get("devEui")}
-        yield from _uplink(event.get("object"), event.get("fPort"), received_at=event.get("time"), **names)
+        decoded, time = event.get("object"), event.get("time")
+        yield from _uplink(decoded, event.get("fPort"), device.get("devEui"), received_at=time, **names)
 
 
 def _things_stack(event: dict[str, Any]) -> Records:
+    """A device may lack an EUI, but its name is the only one in its application."""
     device = event["end_device_ids"]
     if (uplink := event.get("uplink_message")) and not event.get("simulated"):
         names = {"device": device.get("device_id"), "device_eui": device.get("dev_eui")}
         decoded, time = uplink.get("decoded_payload"), uplink.get("received_at")
-        yield from _uplink(decoded, uplink.get("f_port"), received_at=time, **names)
+        if decoded and (warnings := uplink.get("decoded_payload_warnings")):
+            decoded = decoded | {"decoded_payload_warnings": warnings}
+        sender = device.get("dev_eui") or device.get("application_ids", {}).get("application_id")
+        yield from _uplink(decoded, uplink.get("f_port"), sender, received_at=time, **names)
 
 
 def _csijson(message: dict[str, Any]) -> Records:

@@ -133,7 +133,7 @@ class Feed:
         self._spool.now_us = round(now_s * SECOND_US) if self._is_sure(now_s) else None
         self._spool.boot, uptime_s = self._uptime()
         self._spool.uptime_us = round(uptime_s * SECOND_US)
-        if self._topics != self._wiring.topics:
+        if self._topics != self._wiring.subscriptions:
             self._resubscribe()
         return any([source.poll() for source in self._sources if at_once or due_s >= source.due_s])
 
@@ -224,7 +224,7 @@ class Feed:
             while broker.poll():
                 pass
             self.notices.state(broker, None)
-        self._topics = self._wiring.topics
+        self._topics = self._wiring.subscriptions
         self._brokers = mqtt_sources(self._wiring, self._passwords, self._spool, self.notices, self._wake)
 
     def _chart(self, history: History) -> None:
@@ -266,7 +266,7 @@ class Feed:
             again, self.is_behind = self._pieces.read(Stage.AGAIN, now_us, is_sure)
             records, more = self._pieces.read(Stage.NEW, now_us, is_sure)
             for layer, taken, late_s in again + records:
-                self._rounds.cells.take(layer, taken, now_s, late_s)
+                self._rounds.cells.take(layer, taken, now_s, late_s, self._rounds.intervals.takers)
         self._held.tell()
         return more or (self.is_behind and bool(again))
 

@@ -35,6 +35,7 @@ _NO_TABLE: Final = (
 _BARE: Final = re.compile(rf"[^,]+,[^,=]*,[^,=]*({A_STAMP.pattern})[^,]*(,[^,]*){{0,2}}")
 _HOUSEKEEPING: Final = re.compile(r"v?batt?(ery)?([\W_]?v\w*|[\W_].*)?|rssi|snr|ptemp.*|seq\w*|f_?cnt|uptime")
 _A_QUALITY: Final = re.compile(r"qual|stat(us|e)|valid|\bq\b|\bok\b")
+_A_STATE: Final = re.compile(r"stat(us|e)|\bok\b|type|kind")
 _A_QUANTITY: Final = re.compile(r"measur|quantit|metric|param|type|kind")
 _A_FLAG: Final = re.compile(r"flag|err|fault|unit|sensor|name")
 _GOOD: Final[list[str | float | bool]] = ["good", "ok", "valid", True]
@@ -234,7 +235,7 @@ class Proposer:
             sensor = value = unit = None
             warmth = warmth if self._shares_warmth and not self._layer else None
         others = [x for x in others if x not in (sensor, value, unit, warmth, *(stated.ignore or ()))]
-        ignore = [x for x in others if x in unused or _is_an_aside(x)]
+        ignore = [x for x in others if x in unused or _is_an_aside(x, cells[x])]
         quantities = ["temperature"] if self._layer else [each.name for each in self._roster.site.channels]
         only: dict[str, list[Any]] = {
             x: quantities for x in others if _A_QUANTITY.search(x.casefold()) or cells[x] in quantities
@@ -257,9 +258,14 @@ class Proposer:
         )
 
 
+def may_report_trouble(key: str) -> bool:
+    """Such a key can say `alarm` of a true reading, so only a user may have its other records passed over."""
+    return bool(_A_STATE.search(key.casefold()))
+
+
 def may_be_a_value(key: str, cell: Cell) -> bool:
     is_a_figure = not isinstance(cell, bool | None) and is_number(str(cell))
-    return is_a_figure and not (_is_an_aside(key) or is_temperature(key) or _may_be_a_flag(key, cell))
+    return is_a_figure and not (_is_an_aside(key, cell) or is_temperature(key) or _may_be_a_flag(key, cell))
 
 
 def _in_celsius_first(cell: str) -> tuple[bool, bool]:
@@ -267,12 +273,14 @@ def _in_celsius_first(cell: str) -> tuple[bool, bool]:
     return is_other_than_celsius(unit), not unit
 
 
-def _is_an_aside(cell: str) -> bool:
-    """A temperature with a number may be a gauge's own thermometer."""
-    is_another_warmth = is_temperature(cell) and not re.search(r"\d", cell)
-    return (
-        role(cell) in ("aside", "round") or is_another_warmth or bool(_HOUSEKEEPING.fullmatch(heading(cell)))
+def _is_an_aside(key: str, cell: Cell) -> bool:
+    """A temperature with a number may be a gauge's own thermometer. `temp_unit` tells of another key."""
+    is_another_warmth = is_temperature(key) and not re.search(r"\d", key)
+    tells = (
+        _may_be_a_flag(key, cell) or _A_QUALITY.search(key.casefold()) or cell in ("C", "F", "K", "°C", "°F")
     )
+    is_housekeeping = bool(_HOUSEKEEPING.fullmatch(heading(key)))
+    return role(key) in ("aside", "round") or is_housekeeping or (is_another_warmth and not tells)
 
 
 def _may_be_a_flag(key: str, cell: Cell) -> bool:

@@ -43,6 +43,7 @@ class Gauging:
         self.site, self._judge, self._columns = site, CentralJudge(site), cells.columns[: site.sensors]
         self.in_use, self.pace = cells.spread(site.measures(sensors)), cells.spread(pace)
         self.ignored = np.isin(cells.names, site.settings.readings.ignore or [""]) & ~self.in_use
+        self.retired = cells.spread(~site.in_use(sensors) & ~site.side().in_use(sensors))
         self.channels = cells.spread(site.channel_of)
         _, self._zeros, self.per_kelvin, self._resolutions = map(cells.spread, site.gauging(sensors))
         self._scales = [
@@ -69,6 +70,10 @@ class Gauging:
         alike &= (self._zeros == other._zeros) & (self.per_kelvin == other.per_kelvin)
         alike &= self._blanks(values) == other._blanks(values)
         return np.asarray(alike & self.in_use & other.in_use)
+
+    def overflow(self, columns: Ints, values: NDArray[np.float64]) -> Chosen:
+        """Which of these are too large for any verdict, as 9.9E+37 is."""
+        return np.asarray(np.abs(values - self._zeros[columns]) >= 2**31 * self._resolutions[columns])
 
     def _blanks(self, values: NDArray[np.float64]) -> Chosen:
         return np.isnan(in_range(values, self.site.channels, self.channels))
@@ -172,7 +177,7 @@ class RevisionIntervals:
             self._taking[revision] = units.changes, np.column_stack([*map(self._cells.spread, own)])
         return self._taking[revision][1]
 
-    def _takers(self, places: Ints, columns: Ints, labels: NDArray[np.uint16]) -> Ints:
+    def takers(self, places: Ints, columns: Ints, labels: NDArray[np.uint16]) -> Ints:
         """The revision that each reading goes by."""
         firsts, takers = self._revisions(places), np.full(len(columns), UNTAKEN)
         firsts = np.maximum(firsts, self.earliest(places, columns))
@@ -225,20 +230,21 @@ class RevisionIntervals:
         return self._last_uses >= self._number(place)
 
     def in_range(self, taken: Taken) -> NDArray[np.float64]:
-        """Its values, with NaN for each that is outside the `range` of the revision that it goes by.
+        """Its values, with NaN for each that is no reading under the revision that it goes by.
 
-        So too if its sensor was in `ignore` at its time, as it makes no difference when it is read.
+        So too if its sensor was retired or in `ignore` at its time, whenever it is read.
         """
         times, sensors, values, labels, _ = taken
         places, columns = self._cells.timeline.rounds(times), self._cells.columns[sensors]
-        firsts, takers = self._revisions(places), self._takers(places, columns, labels)
+        firsts, takers = self._revisions(places), self.takers(places, columns, labels)
         values = values.copy()
         for revision in np.unique(firsts[takers > firsts]).tolist():
-            ignored = (firsts == revision) & self._gauging(revision).ignored[columns]
-            values[ignored] = np.nan
+            gauging = self._gauging(revision)
+            values[(firsts == revision) & (gauging.ignored | gauging.retired)[columns]] = np.nan
         for revision in np.unique(takers[takers != UNTAKEN]).tolist():
             site, own = self.sites[revision], takers == revision
             values[own] = in_range(values[own], site.channels, site.channels_of(sensors[own]))
+            values[own & self._gauging(revision).overflow(columns, values)] = np.nan
         return values
 
     def hearings(self, this: OpenRound) -> list[Hearing]:
@@ -246,7 +252,7 @@ class RevisionIntervals:
         first, records = self.at(this.place), this.cells[:, 0]
         number, read = first.site.revision, np.flatnonzero(~np.isnan(records["value"]))
         takers = np.where(first.in_use, number, UNTAKEN)
-        takers[read] = self._takers(np.full(len(read), this.place), read, records["label"][read])
+        takers[read] = self.takers(np.full(len(read), this.place), read, records["label"][read])
         found = [Hearing(first, this.only(takers == number), takers == number)]
         for revision in sorted({*takers[takers > number].tolist()}):
             gauging, own = self._gauging(revision), takers == revision

@@ -70,7 +70,7 @@ class Rounds:
         self.intervals = RevisionIntervals(self._spool, history, self.cells, now_s)
         blanked = self.cells.blanked()
         fits = ~np.isnan(self.intervals.in_range(blanked))
-        self.cells.put(Layer.READINGS, blanked.only(fits), self.cells.news_s)
+        self.cells.put(Layer.READINGS, blanked.only(fits), self.cells.news_s, self.intervals.takers)
         self._unlisted.revise(self.intervals)
         self._reports.revise(site)
         medians.keep_earlier(self._spool, self.cells, self.intervals, now_s)

@@ -11,6 +11,7 @@ from msgspec import msgpack, structs
 
 from oddspan.errors import UserError
 from oddspan.feed.cells import RoundRecords
+from oddspan.feed.claims import Claim
 from oddspan.feed.habits import Habits
 from oddspan.feed.heads import OPENING_LINES
 from oddspan.feed.held import Held, Stage, by_cause
@@ -18,7 +19,7 @@ from oddspan.feed.messages import documents, flattened, is_json, records_in
 from oddspan.feed.notices import Notices
 from oddspan.feed.pieces import PieceReader
 from oddspan.feed.presets import PRESETS, Record
-from oddspan.feed.propose import Proposer, may_be_a_value
+from oddspan.feed.propose import Proposer, may_be_a_value, may_report_trouble
 from oddspan.feed.revision_intervals import RevisionIntervals
 from oddspan.feed.rosters import LiveRoster
 from oddspan.feed.sources import FeedOptions, Wiring, layer_of
@@ -62,7 +63,8 @@ class SourceSample:
         own["stated"] = structs.replace(declared.stated, ignore=sorted(ignore) or None)
         found = self.read(declared := structs.replace(declared, **own))
         # Only the sample's own unknown columns are spare. A further one may say that values are bad.
-        shown = found.habits | structs.replace(declared, spare=tuple(found.spare)).table
+        only = {key: each for key, each in declared.only.items() if not may_report_trouble(key)}
+        shown = found.habits | structs.replace(declared, spare=tuple(found.spare), only=only).table
         shown |= {key: each for key, each in self._given.table.items() if key != "ignore"}
         return {key: shown[key] for key in (*declared.table, *shown) if key in shown}
 
@@ -83,10 +85,9 @@ class SourceSample:
                 format=given.format if given.format in JSON_FORMATS else "json", records=given.records
             )
         records = [record for each in messages for record in records_in(each, form)]
-        if not (sound := [each for each in records if isinstance(each, Record)]):
-            raise (
-                records[0] if records and isinstance(records[0], UserError) else UserError("it has no record")
-            )
+        if not (sound := [each for each in records if isinstance(each, Record) and not each.fault]):
+            first = records[0] if records else Record({}, fault="it has no record")
+            raise first if isinstance(first, UserError) else UserError(first.fault)
         cells = {key: cell for each in sound[::-1] for key, cell in flattened(each.fields)}
         own = PRESETS[form.format].filled(form) if form.format in PRESETS else form
         keys = self._roles(cells, own)
@@ -157,7 +158,7 @@ class SourceSample:
             wiring = Wiring(FeedOptions(()), [declared], self._site.folder)
             reader = PieceReader(intervals, wiring, notices, held, lambda: True)
             stream, body = MESSAGE if self._is_a_message else 1, self._text.encode("utf-8-sig")
-            spool.add(Piece(self._layer, self._origin, stream, 1, body, wiring.source_of(declared)))
+            spool.add(Piece(self._layer, self._origin, stream, 1, body, claim=Claim((declared.name,)).text))
             taken, _ = reader.read(Stage.NEW, round(now_s * SECOND_US), True)
             records = [
                 (time_us, each.layer, self._site.names[sensor], value)

@@ -127,8 +127,18 @@ STEPS: Final = (
         UNIQUE (first_us, writer, line, place)
     );
     """,
+    """
+    ALTER TABLE pieces ADD claim TEXT DEFAULT '';
+    ALTER TABLE pieces ADD subjects TEXT DEFAULT '';
+    UPDATE pieces SET claim = json_array(json_array(substr(source, 10, length(source) - 10)))
+    WHERE source LIKE '[sources.%]';
+    CREATE TABLE devices (
+        sensor TEXT, device TEXT, first_us INTEGER, before_us INTEGER, last_us INTEGER,
+        PRIMARY KEY (sensor, device)
+    );
+    """,
 )
-"""Each leads from the version before to its own. 0.4.0 took one, and 0.4.1 eleven.
+"""Each leads from the version before to its own. 0.4.0 took one, 0.4.1 eleven, and 0.5.0 fourteen.
 
 They stay apart, since 0.4.1 saved each by itself, and so could be killed between any two.
 """

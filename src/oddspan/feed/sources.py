@@ -12,8 +12,6 @@ from fnmatch import fnmatchcase
 from functools import cached_property
 from pathlib import Path
 
-from paho.mqtt.client import topic_matches_sub
-
 from oddspan.errors import UserError
 from oddspan.feed.passwords import Passwords
 from oddspan.feed.spool import Layer
@@ -132,29 +130,19 @@ class Wiring:
         declared = [(layer_of(x), Broker.at(x.topic), x.client_id) for x in self.followed if x.topic]
         return {(layer, str(broker)): (broker, name) for layer, broker, name in (*own, *declared) if broker}
 
+    @cached_property
+    def subscriptions(self) -> object:
+        """All that decides which messages come, and whose they are."""
+        return self.topics, [(each.name, each.topic, each.only) for each in self.declared if each.topic]
+
     @staticmethod
     def source_of(declared: Declaration) -> str:
         return f"[sources.{declared.name}]"
 
-    def owner(self, origin: str, is_a_topic: bool, source: str) -> str:
-        """The name of the declared source that has this topic or file, if any. The closest fit counts."""
-        if is_a_topic:
-            brokers = ((x, Broker.at(x.topic)) for x in self.declared if x.topic)
-            own = [(x, at.topic) for x, at in brokers if topic_matches_sub(at.topic, origin)]
-            own = [
-                (x, topic)
-                for x, topic in own
-                if "://" not in source or _place(source) == _place(x.topic or "")
-            ]
-        else:
-            own = [
-                (x, each)
-                for x in self.declared
-                for each in self.globs(x)
-                if fits(os.path.abspath(origin), each)
-            ]
-        own = own or [(x, "") for x in self.declared if self.source_of(x) == source]
-        return max(own, key=lambda each: len(re.sub(r"[*?#+]", "", each[1])))[0].name if own else ""
+    def names_at(self, layer: Layer, address: str) -> list[str]:
+        """Of the sources that declare one of `topics`."""
+        own = (x for x in self.followed if x.topic and str(Broker.at(x.topic)) == address)
+        return [each.name for each in own if layer_of(each) == layer]
 
     def is_sole(self, layer: Layer) -> bool:
         """Whether one file is its only undeclared source, so that all of `[readings]` is meant for that."""

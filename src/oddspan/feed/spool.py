@@ -65,6 +65,10 @@ class Piece(NamedTuple):
     """The row of its last line, if that came without its end."""
     released: bool = False
     """An operator has said that it is true, though it may look like the repeat of a held record."""
+    claim: str = ""
+    """The declared sources that it is of, as `claims.py` writes them."""
+    subjects: str = ""
+    """If it is held, the names in it that its cause is about."""
 
 
 _ADD: Final = (
@@ -82,6 +86,8 @@ class Session(Struct):
     """The broker has confirmed its subscription."""
     former_topics: list[str] = []
     """Those that its source had under the same client id. It gives them up once it has its own."""
+    declared: list[str] = []
+    """The names of the sources that last had it. What it has queued is theirs."""
 
 
 def draw_id() -> int:

@@ -55,6 +55,13 @@ def mark_of(file: IO[bytes], offset: int, line_bytes: int) -> bytes:
     return hashlib.sha256(ends).digest()[:16] if offset else b""
 
 
+def crc_of(file: IO[bytes], start: int, stop: int, crc: int = 0) -> int:
+    """It goes on from `crc`, that of the bytes before."""
+    for first in range(start, stop, PIECE_BYTES):
+        crc = zlib.crc32(_read_at(file, first, min(first + PIECE_BYTES, stop)), crc)
+    return crc
+
+
 class Opener:
     """A compressed file is unpacked into a nameless one in the `scratch` folder. It keeps the last."""
 

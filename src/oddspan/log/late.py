@@ -24,7 +24,10 @@ class _Late(Struct, frozen=True, array_like=True, tag="late"):
 
 
 def verdict_digest(decision: Decision) -> bytes:
-    """Of its name and of what it says of the sensors. It leaves out who judged it, when and how."""
+    """Of its name and of what it says of the sensors. It leaves out who judged it, when and how.
+
+    Only with `rivals` do its values count, as a second record may change nothing else.
+    """
     verdict = decision.opened()
     essence = structs.replace(
         verdict.numbered(verdict.tick),
@@ -38,7 +41,7 @@ def verdict_digest(decision: Decision) -> bytes:
         lines=[],
         rivals=[],
         awaited=[],
-        values=b"",
+        values=verdict.values if verdict.rivals else b"",
         earlier=[],
         after=(),
         bookmark=b"",

@@ -1,5 +1,6 @@
 """The address of an MQTT broker, with a topic."""
 
+import re
 from typing import Final, NamedTuple
 from urllib.parse import quote, unquote, urlsplit
 
@@ -39,6 +40,11 @@ class Broker(NamedTuple):
             raise UserError(f"in the topic {topic!r}, + and # must each be a whole level, and # the last")
         user, password = (each and unquote(each) for each in (url.username, url.password))
         return cls(url.scheme, url.hostname, port, topic, user, password)
+
+    @property
+    def filter(self) -> str:
+        """What its messages' topics fit. A shared subscription has its group before that."""
+        return re.sub(r"^\$(share/[^/]+|queue)/", "", self.topic)
 
     @property
     def place(self) -> str:

@@ -1,0 +1,181 @@
+"""Each record is read by its own source's declaration, or passed over by a setting that names it."""
+
+import json
+
+import pytest
+
+from harness.feeds import MOSQUITTO, Mosquitto, append, readings, wired_site
+from harness.made_servers import chirpstack, things_stack
+from harness.processes import until
+from oddspan.log.values import values_of
+
+TIME = "2027-03-25T08:00:00Z"
+METRICS = 'format = "json"\nsensor_column = "sensor"\nvalue_column = "value"\n'
+
+
+def judged(bench):
+    return [x for each in bench.run(20) for x in readings(each)]
+
+
+def heard(begin, more, *messages):
+    bench, _ = begin("mqtt://broker/#", more=more, connects=False)
+    bench.hear(*(("pier/up", json.dumps(each)) for each in messages))
+    return bench
+
+
+def source(name, topic, more=METRICS):
+    return f'[sources.{name}]\ntopic = "mqtt://broker/{topic}"\n{more}\n'
+
+
+def metric(kind, sensor, value):
+    return {"time": TIME, "name": kind, "sensor": sensor, "value": value}
+
+
+@pytest.mark.skipif(not MOSQUITTO, reason="needs mosquitto")
+@pytest.mark.parametrize("client_id", ['client_id = "pier"', ""])
+@pytest.mark.parametrize("wider", ["", source("rest", "#", 'format = "senml"')], ids=["alone", "beside #"])
+def test_the_queue_of_a_source_s_former_topic_is_read_by_that_source(
+    begin, processes, tmp_path, client_id, wider
+):
+    broker = Mosquitto(processes, tmp_path, saves=False)
+
+    def site(topic):
+        own = source("pier", topic, f'format = "json"\nsensors = {{H1 = "H2"}}\n{client_id}')
+        return (own + wider).replace("broker", f"127.0.0.1:{broker.port}")
+
+    bench, _ = begin(more=site("pier/old"))
+    until(lambda: bench.run() or all(each.begun for each in bench.spool.state.sessions))
+    bench.close()
+    broker.publish([("pier/old", json.dumps({"time": TIME, "H1": 900}))])
+    bench.revise(wired_site(tmp_path / "revised", more=site("pier/new")))
+    bench.restart()
+    (verdict,) = until(lambda: [each for each in bench.run(1) if each.covered])
+    assert [*values_of(verdict)] == [1]
+
+
+@pytest.mark.parametrize("topic", ["$share/monitors/pier/#", "$queue/pier/+"])
+def test_a_shared_subscription_s_messages_are_read_by_its_declaration(begin, topic):
+    bench = heard(
+        begin, source("pier", topic, 'format = "json"\nsensors = {a = "H1"}'), {"time": TIME, "a": 601}
+    )
+    assert judged(bench) == [601]
+
+
+def test_a_held_record_stays_its_source_s_when_that_moves_from_under_a_wider_one(begin, tmp_path):
+    def site(topic):
+        return source("pier", topic, METRICS + 'sensors = {H1 = "H9"}') + source("rest", "#")
+
+    bench = heard(begin, site("pier/up"), {"time": TIME, "sensor": "H1", "value": 609})
+    assert judged(bench) == []
+    bench.revise(wired_site(tmp_path / "revised", 9, more=site("deck/up")))
+    assert [[*values_of(each)] for each in bench.run(20)] == [[bench.history.site.number("H9")]]
+
+
+@pytest.mark.parametrize("place", ["topic", "file"])
+def test_what_a_removed_source_had_held_is_never_read_by_guess(begin, path, tmp_path, place):
+    own = f'[sources.pier]\npaths = "{path}"\n' if place == "file" else source("pier", "pier/up", "")
+    bench, _ = begin(path, "mqtt://broker/#", more=own + 'sensors = {H1 = "H9"}', connects=False)
+    text = f"time,H1\n{TIME},609\n"
+    append(path, text) if place == "file" else bench.hear(("pier/up", text))
+    assert judged(bench) == []
+    bench.revise(wired_site(tmp_path / "removed"))
+    assert judged(bench) == [] and "[sources.pier], which the site no longer has" in bench.warning
+    renamed = own.replace("sources.pier", "sources.deck") + 'sensors = {H1 = "H2"}'
+    bench.revise(wired_site(tmp_path / "renamed", more=renamed))
+    assert [[*values_of(each)] for each in bench.run(20)] == [[1]] and "kept" not in bench.warning
+
+
+@pytest.mark.parametrize("other", ["pier/up", "pier/#"])
+def test_two_sources_of_one_topic_each_get_their_records(begin, other):
+    more = source("a", "pier/up", METRICS + 'only = {name = "strain"}')
+    more += source("b", other, METRICS + 'only = {name = "tilt"}')
+    bench = heard(begin, more, metric("strain", "H1", 601), metric("tilt", "H2", 602))
+    assert judged(bench) == [601, 602] and "kept" not in bench.warning
+
+
+def test_two_sources_of_one_file_each_get_their_records(begin, path):
+    own = f'paths = "{path}"\nsensor_column = "sensor"\nvalue_column = "value"\n'
+    bench, _ = begin(more="".join(f'[sources.{x}]\n{own}only = {{name = "{x}"}}\n' for x in "ab"))
+    append(path, f"time,name,sensor,value\n{TIME},a,H1,601\n{TIME},b,H2,602\n")
+    assert judged(bench) == [601, 602] and not bench.warning
+
+
+@pytest.mark.parametrize("other", ["pier/up", "pier/#"])
+def test_what_one_source_has_held_goes_to_the_other_once_only_tells_them_apart(begin, tmp_path, other):
+    tilts = source("b", other, METRICS + 'only = {name = "tilt"}') * (other == "pier/#")
+    bench = heard(begin, source("a", "pier/up") + tilts, metric("tilt", "H2", 602))
+    assert judged(bench) == []
+    more = source("a", "pier/up", METRICS + 'only = {name = "strain"}')
+    more += source("b", other, METRICS + 'only = {name = "tilt"}')
+    bench.revise(wired_site(tmp_path / "revised", more=more))
+    assert judged(bench) == [602] and "kept" not in bench.warning
+
+
+def test_a_record_that_two_sources_hold_does_not_multiply(begin):
+    bench = heard(begin, source("a", "pier/up") + source("b", "pier/up"), metric("tilt", "H2", 602))
+    for _ in range(3):
+        bench.run()
+        assert bench.warning.endswith("revised: 2")
+        bench.restart()
+
+
+@pytest.mark.parametrize(
+    ("message", "cause"),
+    [
+        ({"time": TIME, "name": "cpu", "idle": 97}, ""),
+        ({"name": "status"}, ""),
+        ({"time": TIME, "battery": 3.6}, ""),
+        ({"time": TIME, "name": "strain", "sensor": "door", "open": True}, ""),
+        ({"time": "noon", "name": "strain", "sensor": "door", "value": 1, "open": True}, ""),
+        ({"time": TIME, "sensor": "H1", "value": 601}, "it has no 'name'"),
+        ({"time": TIME, "name": "strain", "sensor": "H1"}, "it has no 'value'"),
+    ],
+)
+def test_only_and_ignore_pass_a_record_over_whatever_keys_it_lacks(begin, message, cause):
+    bench = heard(begin, source("a", "#", METRICS + 'only = {name = "strain"}\nignore = ["door"]'), message)
+    assert judged(bench) == [] and cause in bench.warning and bool(cause) == ("kept" in bench.warning)
+
+
+def lora(form, more=""):
+    return source("nodes", "#", f'format = "{form}"\nvalue_column = "strain"\n{more}')
+
+
+@pytest.mark.parametrize(("name", "is_held"), [("H1", True), ("door", False)])
+@pytest.mark.parametrize("decoded", [None, {}])
+def test_an_undecoded_uplink_is_held_unless_its_device_is_ignored(begin, name, is_held, decoded):
+    more = lora("chirpstack", 'ignore = ["door"]\nonly = {type = "data"}')
+    bench = heard(begin, more, chirpstack(name, TIME, None, fPort=2, object=decoded))
+    assert judged(bench) == [] and ("is not decoded" in bench.warning) == ("kept" in bench.warning) == is_held
+
+
+@pytest.mark.parametrize(("key", "listed"), [("Device", "Device"), ("device", "codec.device")])
+def test_a_codec_s_own_key_device_can_be_ignored(begin, key, listed):
+    message = chirpstack("H1", TIME, {key: "X100", "strain": 601})
+    assert judged(heard(begin, lora("chirpstack", f'ignore = ["{listed}"]'), message)) == [601]
+
+
+def test_a_value_that_its_decoder_has_warned_of_is_held_until_the_warnings_are_ignored(begin, tmp_path):
+    message = things_stack("H1", TIME, {"strain": 0})
+    message["uplink_message"]["decoded_payload_warnings"] = ["open circuit"]
+    bench = heard(begin, lora("things-stack"), message)
+    assert judged(bench) == [] and "decoded_payload_warnings" in bench.warning
+    bench.revise(
+        wired_site(tmp_path / "new", more=lora("things-stack", 'ignore = ["decoded_payload_warnings"]'))
+    )
+    assert judged(bench) == [0]
+
+
+@pytest.mark.parametrize(("key", "cell"), [("temperature_unit", "F"), ("temp_scale", "F"), ("temp_error", 1)])
+def test_a_key_that_tells_of_the_temperature_is_not_taken_for_another_thermometer(begin, key, cell):
+    bench = heard(begin, "", {"time": TIME, "sensor": "H1", "value": 601, "temperature": 68, key: cell})
+    assert judged(bench) == [] and key in bench.warning
+
+
+def test_a_held_column_gets_its_line_s_thermometer_when_it_is_read_again(begin, path, tmp_path):
+    more = f'[sources.pier]\npaths = "{path}"\nspare = ["H*"]\nthermometers = '
+    bench, _ = begin(more=more + '{T = ["H1"]}', columns={"per_kelvin": 5})
+    append(path, f"time,H1,H9,T\n{TIME},701,709,20\n")
+    assert judged(bench) == [601]
+    bench.save()
+    bench.revise(wired_site(tmp_path / "new", 9, more=more + '{T = ["H1", "H9"]}', columns={"per_kelvin": 5}))
+    assert judged(bench) == [601, 609]

@@ -1,0 +1,148 @@
+"""Files, devices and sensors whose names are alike are never taken for each other."""
+
+import json
+import os
+import shutil
+
+import pytest
+
+from harness.feeds import append, readings, wired_site
+from harness.made_servers import chirpstack, things_stack
+from oddspan.feed.held import by_cause
+from oddspan.log.values import values_of
+
+NORTH, SOUTH = "time,H1,H2\n", "time,H5,H6\n"
+UPLINKS = '[sources.nodes]\ntopic = "mqtt://broker/#"\nvalue_column = "strain"\nformat = "{}"\n'
+
+
+def by_sensor(bench):
+    bench.run(60)
+    pairs = {(f"H{n + 1}", x.value) for each in bench.verdicts() for n, x in values_of(each).items()}
+    return {name: sorted(value for own, value in pairs if own == name) for name, _ in pairs}
+
+
+def write(bench, file, text):
+    file.parent.mkdir(parents=True, exist_ok=True)
+    append(file, text)
+    bench.now_s += 1
+    os.utime(file, (bench.now_s, bench.now_s))
+    bench.run()
+
+
+PAIRS = [
+    ("north/strain.csv", "south/strain.csv"),
+    ("01/strain.csv", "02/strain.csv"),
+    ("2041/strain.csv", "2042/strain.csv"),
+    ("strain.csv", "south/strain.csv"),
+    ("north/2027-03-25/strain.csv", "south/2027-03-25/strain.csv"),
+    ("strain.csv", "strain-2.csv"),
+]
+
+
+@pytest.mark.parametrize("is_declared", [True, False])
+@pytest.mark.parametrize("rotated", [0, 1])
+@pytest.mark.parametrize("names", PAIRS, ids="+".join)
+def test_a_rotated_file_keeps_its_own_header_beside_a_namesake(begin, path, names, rotated, is_declared):
+    glob, files = f"{path.parent}/**/*.csv*", [path.parent / each for each in names]
+    bench, logger = begin(glob, at=2, more=f'[sources.piers]\npaths = "{glob}"' * is_declared)
+    for file, header, value in zip(files, (NORTH, SOUTH), (601, 605), strict=True):
+        write(bench, file, f"{header}{logger.stamp(0)},{value},600\n")
+    shutil.copy2(files[rotated], f"{files[rotated]}.1")
+    os.truncate(files[rotated], 0)
+    for file, value in zip(files, (611, 615), strict=True):
+        write(bench, file, f"{logger.stamp(1)},{value},600\n")
+    assert by_sensor(bench) == {"H1": [601, 611], "H2": [600], "H5": [605, 615], "H6": [600]}
+
+
+@pytest.mark.parametrize("names", PAIRS, ids="+".join)
+def test_a_first_file_without_a_header_is_held_and_gets_no_namesake_s(begin, path, names):
+    bench, logger = begin(f"{path.parent}/**/*.csv*", at=2)
+    write(bench, path.parent / names[0], f"{NORTH}{logger.stamp(0)},601,600\n")
+    write(bench, path.parent / names[1], f"{logger.stamp(1)},615,600\n")
+    assert by_sensor(bench) == {"H1": [601], "H2": [600]} and "Lines that are kept" in bench.warning
+
+
+@pytest.mark.parametrize(
+    "form", ["{}/2027-03-2{}/strain.csv", "{}/2027/03/2{}/strain.csv", "{}/old/strain.csv.{}"]
+)
+def test_each_logger_s_headless_file_in_another_folder_has_that_logger_s_header(begin, path, form):
+    bench, logger = begin(at=2, more=f'[sources.piers]\npaths = "{path.parent}/**/*.csv*"')
+    for side, header in ("north", NORTH), ("south", SOUTH):
+        write(bench, path.parent / form.format(side, 4), f"{header}{logger.stamp(0)},600,600\n")
+    for side, value in ("north", 611), ("south", 615):
+        name = f"{side}/strain.csv" if "old" in form else form.format(side, 5)
+        write(bench, path.parent / name, f"{logger.stamp(1)},{value},600\n")
+    assert by_sensor(bench) == {"H1": [600, 611], "H2": [600], "H5": [600, 615], "H6": [600]}
+
+
+def test_a_later_file_with_the_inode_and_the_head_of_an_empty_one_hands_on_its_own_head(begin, path):
+    bench, logger = begin(at=3)
+    write(bench, path, NORTH)
+    for copy, text in (1, f"{SOUTH}{logger.stamp(0)},605,600\n"), (0, f"{logger.stamp(1)},611,600\n"):
+        file = path.with_name("pier.csv.1") if copy else path
+        append(file, text)
+        os.utime(file, (bench.now_s + 2 - copy,) * 2)
+    os.rename(path, kept := path.with_name(".kept"))  # It keeps the inode, as a reuse of that would.
+    bench.run()
+    kept.rename(path)
+    bench.run()
+    path.write_text(f"{logger.stamp(2)},621,600\n")
+    assert by_sensor(bench)["H1"] == [611, 621]
+
+
+def uplink(form, eui, stamp, value):
+    if form == "chirpstack":
+        return chirpstack("H1", stamp, {"strain": value}, deviceInfo={"deviceName": "H1", "devEui": eui})
+    names = {"device_id": "h1", "application_ids": {"application_id": eui}}
+    return things_stack("H1", stamp, {"strain": value}, end_device_ids=names)
+
+
+@pytest.mark.parametrize("form", ["chirpstack", "things-stack"])
+def test_two_devices_of_one_name_are_held_until_one_is_ignored(begin, tmp_path, form):
+    bench, logger = begin(at=4, more=UPLINKS.format(form), connects=False)
+    for record in range(4):
+        for eui, offset, value in ("00ff", 0, 600), ("00aa", 0.2, 300):
+            bench.hear((eui, json.dumps(uplink(form, eui, logger.stamp(record + offset), value + record))))
+        bench.run()
+        bench.restart()
+    bench.run(60)
+    assert "the devices 00aa and 00ff both send as H1" in bench.warning
+    assert not {601, 602, 603} & {*by_sensor(bench)["H1"]}
+    bench.revise(wired_site(tmp_path / "revised", more=UPLINKS.format(form) + 'ignore = ["00ff"]'))
+    assert {301, 302, 303} <= (found := {*by_sensor(bench)["H1"]}) and not {601, 602, 603} & found
+    assert "kept" not in bench.warning
+
+
+def test_a_device_that_takes_another_s_place_is_read_at_once(begin):
+    bench, logger = begin(at=4, more=UPLINKS.format("chirpstack"), connects=False)
+    for record, eui in enumerate(["00aa", "00aa", "00ff", "00ff", "00ff"]):
+        bench.hear((eui, json.dumps(uplink("chirpstack", eui, logger.stamp(record), 600 + record))))
+    assert by_sensor(bench) == {"H1": [600, 601, 602, 603, 604]} and "kept" not in bench.warning
+
+
+def test_the_held_lines_of_like_sensors_and_files_are_listed_and_dropped_apart(begin, path, tmp_path):
+    more = f'[sources.pier]\npaths = "{path.parent}/*"\nsensor_column = "sensor"\nvalue_column = "value"'
+    bench, logger = begin(at=2, more=more)
+    for file, name, record in (
+        ("pier1", "H9", 0),
+        ("pier1", "H999", 0),
+        ("pier2", "H9", 1),
+        ("pier1", "H9", 2),
+    ):
+        own = path.with_name(f"{file}.csv")
+        write(
+            bench,
+            own,
+            "time,sensor,value\n" * (not own.exists()) + f"{logger.stamp(record)},{name},60{record}\n",
+        )
+    assert sorted(each.lines for each in by_cause(bench.spool).values()) == [1, 1, 2]
+    bench.release("H999", drop=True)
+    bench.release("pier2", drop=True)
+    bench.revise(wired_site(tmp_path / "revised", 9, more=more))
+    assert [x for each in bench.run(60) for x in readings(each)] == [600, 602]
+
+
+def test_held_lines_that_came_together_name_all_their_sensors(begin, path):
+    bench, logger = begin()
+    write(bench, path, "time,sensor,value\n" + "".join(f"{logger.stamp(0)},H{n},600\n" for n in (1, 9, 999)))
+    assert [each.subjects for each in by_cause(bench.spool).values()] == ["H9, H999"]
