@@ -40,8 +40,8 @@ which took 2.5 to 4.5 ms. The three were not timed apart. 2,000 standing outlier
 ## What it costs
 - About half as many pages again, as a move in either direction is news. So is a drift by heat.
 - On a mesh, the repair of an acknowledged, serious alarm pages once, as `before` is seldom known. Without that page a hanger that falls to the deck's readings is missed.
-- Members that leap to a slight outlier no longer page. The old rules saw that in the first unlisted value, by 60 lines that also paged for heat.
-- A distance that grows while the value stands is no news.
+- Members that leapt to a slight outlier no longer paged, nor did a distance that grew while the value stood. That was a mistake, and
+  [the first](bugs/members-that-leap-to-a-slight-outlier.md) and [the second](bugs/growing-distance-paged-nobody.md) page again.
 
 ## Where the product differs from the prototype
 Each came from a test of the old rules, or from reading the prototype against one.

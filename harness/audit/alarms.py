@@ -42,16 +42,22 @@ def readings_of(era, name):
 def due_pages(era, name):
     """Rules 1 to 3. A page is its instant and its value, and the end of its spell has None for a value."""
     count, sound, news, mark = 0, 0, [], None
+
+    def has_grown(listing, verdict):
+        return listing["distance"] >= mark[2] and (listing["certain"] or verdict["covered"] >= mark[3])
+
     for at, verdict, listing in readings_of(era, name):
         sound = 0 if listing else sound + 1
-        if listing and not (mark and abs(listing["value"] - mark[0]) <= mark[1]):
-            count, news = count + 1, [*news, listing]
+        if listing and (not mark or abs(listing["value"] - mark[0]) > mark[1] or has_grown(listing, verdict)):
+            count, news = count + 1, [*news, listing | {"covered": verdict["covered"]}]
         elif (count := max(0, count - 0.5)) == 0:
             news = []
         if count >= ON_ROUNDS:
             shown = sorted(news, key=lambda each: each["value"])[len(news) // 2]
             threshold = era.revisions[verdict["revision"]][0][era.structure.channel[name]]["threshold"]
-            mark = shown["value"], max(4 * threshold, shown["certain"] * shown["distance"] / 2)
+            deadband = max(4 * threshold, shown["certain"] * shown["distance"] / 2)
+            grown = shown["distance"] + max(4 * threshold, shown["distance"])
+            mark = shown["value"], deadband, grown, shown["covered"]
             count, news = 0, []
             yield at, shown["value"]
         if sound == OFF_ROUNDS and mark:
@@ -72,10 +78,12 @@ def damage_pages_when_it_begins_or_grows_and_not_while_it_is_unchanged(era):
     for name in outliers(era):
         due, got = list(due_pages(era, name)), []
         for each in raised[name]:
-            # 0.4.1 also paged when only the distance grew, and at the end of a spell whose value was back.
+            # 0.4.1 also paged for other growth of a distance, and at the end of a spell whose value was back.
             is_old = got and seconds(each["time"]) < era.released_until
-            if not (is_old and min(abs(each["value"] - value) for value in (got[-1][1], 600)) < 20):
-                got.append((instant_of(era, each, name), each["value"]))
+            own = instant_of(era, each, name), each["value"]
+            is_due = any(at == own[0] and value is not None for at, value in due)
+            if is_due or not (is_old and min(abs(own[1] - value) for value in (got[-1][1], 600)) < 20):
+                got.append(own)
         said = f"{name} is due {due}, and paged {got}"
         if era.earlier:  # After a loss, old damage may page once more.
             yield bool(due) == bool(got), said

@@ -45,6 +45,10 @@ class Reading(NamedTuple):
     distance: int
     certain: bool
     truth: object
+    covered: int | None = None
+    """None if it only lacks peers."""
+    added: float = 0
+    """What revisions have added to its sensor's distance, in its unit."""
 
     @property
     def step(self):
@@ -66,8 +70,24 @@ class Reading(NamedTuple):
         slopes = {each.truth.per_kelvin[self.sensor] for each in (self, other)}
         return self.unit == other.unit and len(slopes) == 1
 
+    def measures_as(self, truth):
+        """Whether the same readings would give it the same distance under that."""
+
+        def terms(own):
+            members = (own.channel_of == own.channel_of[self.sensor]) & own.in_use
+            columns = np.arange(len(members)), own.zero, own.per_kelvin, own.step
+            query = own.query(self.sensor)
+            return query["k"], query.get("unit", ""), [each[members].tolist() for each in columns]
+
+        return truth is self.truth or terms(truth) == terms(self.truth)
+
+    def is_outgrown_by(self, other):
+        is_sure = other.covered and (other.certain or other.covered >= (self.covered or np.inf))
+        growth = (other.distance * other.step - other.added + self.added) / self.step - self.distance
+        return is_sure and self.is_like(other) and growth >= max(4 * self.d, self.distance)
+
     def has_in_deadband(self, other, is_earlier=False):
-        if is_earlier and other.certain and not self.certain:
+        if (is_earlier and other.certain and not self.certain) or self.is_outgrown_by(other):
             return False
         deadband = max(4 * self.d, self.distance / 2 * self.certain)
         if other.truth is self.truth:
@@ -91,6 +111,9 @@ class Course:
 
     def take(self, reading, alarms):
         """Returns the readings that become marks."""
+        if reading and (last := next(filter(None, reversed(self.readings)), None)):
+            leap = max(reading.distance * reading.step - last.distance * last.step, 0)
+            reading = reading._replace(added=last.added + leap * (not last.measures_as(reading.truth)))
         self.readings.append(reading)
         self.quiet = 0 if reading else self.quiet + 1
         marks, found = self.marks(alarms["off_rounds"]), []
@@ -147,6 +170,8 @@ class Case:
     """It last rose under a shelf."""
     is_restored: bool = False
     """It is from before a restore, and has not risen since."""
+    slight: list = field(default_factory=list)
+    """The listings of a spell that was not serious, and has ended without a page."""
 
     @property
     def is_set_aside(self):
@@ -190,7 +215,8 @@ class Outliers:
         listed = {s: own for s, own in entered.items() if own[2] or truth.channel_of[s] not in unsettled}
         for sensor in sorted({*listed, *(each for each in self.courses if absent[each])}):
             course, case = self.courses.setdefault(sensor, Course()), self.cases.get(sensor)
-            reading = Reading(sensor, *listed[sensor], truth) if sensor in listed else None
+            covered = None if sensor in crowded else round["covered"]
+            reading = Reading(sensor, *listed[sensor], truth, covered) if sensor in listed else None
             if reading and case and case.is_restored and (sensor, number) in self.rises:
                 case.acknowledged, course.marked = True, set()
                 del course.readings[: max(len(course.readings) + 1 - alarms["on_rounds"], 0)]
@@ -201,6 +227,8 @@ class Outliers:
             if course.quiet >= max(alarms["off_rounds"], 2 * alarms["on_rounds"]):
                 del self.courses[sensor]
         for sensor, case in self.cases.items():
+            if case.slight and (sensor, number) in self.rises and case.episode.escalations[-1:] != [number]:
+                self._end_slight_spell(case, sensor, number, truth)
             queried = _is_queried(sensor, truth)
             is_alone = sensor in listed and sensor not in crowded
             is_judged = absent[sensor] or (sensor in listed and sensor in crowded)
@@ -221,6 +249,8 @@ class Outliers:
         return is_proved and any(each.is_serious(truth) for each in course.marks(off))
 
     def _mark(self, mark, number):
+        if mark.sensor in self.cases:
+            self.cases[mark.sensor].slight = []
         if (case := self.cases.get(mark.sensor)) is None:
             episode = self.found[new_id(f"outlier-{mark.sensor}-{number}", self.taken)] = Episode(number, 1)
             self.cases[mark.sensor] = Case(episode, [mark])
@@ -237,6 +267,11 @@ class Outliers:
         """
         number, off = round["round"], truth.alarms["off_rounds"]
         if not (serious := [each for each in course.marks(off) if each.is_serious(truth)]):
+            case.slight = course.listings(off) if course.marks(off) else case.slight
+            if case.slight and _is_joined(case.slight, number, truth, 1.5):
+                case.episode.relapses.append(number)
+                if is_fed(round, truth) and all(e.certain and e.measures_as(truth) for e in case.slight):
+                    self._end_slight_spell(case, sensor, number, truth)
             return
         case.episode.relapses.append(number)
         last = max(each for each in case.episode.listed if each < number) if case.episode.listed else 0
@@ -247,6 +282,12 @@ class Outliers:
         is_back = sensor in self.rested and len(truth.under) == 1 and (moves < 2 * truth.d(sensor)).all()
         if case.is_set_aside and (is_astray or ((sensor, number) in self.rises and not is_back)):
             case.shown = []
+            case.rise(number)
+
+    def _end_slight_spell(self, case, sensor, number, truth):
+        """It may page, with its first saved value, if that has stood. Behind a feed, a clear case must."""
+        if case.is_set_aside and _is_joined(case.slight, number, truth, 0.5):
+            case.shown, case.slight = [], []
             case.rise(number)
 
     def restore(self):
@@ -303,6 +344,21 @@ class Outliers:
         self.waited = self.waited + 1 if still.any() and (still == self.awaited).all() else 0
         self.awaited = still & (self.waited < LETTER_ROUNDS)
         return {*truth.channel_of[self.awaited]}
+
+
+def _is_joined(listings, number, truth, thresholds):
+    """Whether `on_rounds` listings in a row lay further out, by so much, than the value has swung since.
+
+    For what may page, fewer at the end will do.
+    """
+    sensor, on = listings[0].sensor, truth.alarms["on_rounds"]
+    level = truth.steps[number, sensor] * truth.step[sensor] + truth.zero[sensor]
+    return any(
+        min(each.distance * each.step for each in listings[at : at + on])
+        - max(abs(level - each.level) for each in listings[at:])
+        >= thresholds * truth.d(sensor) * truth.step[sensor]
+        for at in range(len(listings) - (on - 1) * (thresholds > 1))
+    )
 
 
 def _is_queried(sensor, truth):

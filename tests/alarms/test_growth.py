@@ -173,3 +173,7 @@ def revised_amid(tmp_path, edit, distances):
 @pytest.mark.parametrize("edit", EDITS)
 def test_a_revision_under_a_passing_load_does_not_page_unchanged_damage(tmp_path, edit):
     assert revised_amid(tmp_path, edit, [7000] + [20_000] * 9) == 1
+
+
+def test_a_revision_that_leaves_distances_alone_hides_no_growth_in_its_first_round(tmp_path):
+    assert revised_amid(tmp_path, "delay", [45_000] * 9) == 2

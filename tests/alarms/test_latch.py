@@ -11,6 +11,7 @@ from msgspec import structs
 import oddspan
 from harness.damaged_sites import DamagedSite, HarshSite, NearSite, StraySite, UnseenSite, WideSite
 from harness.hangers import DECK, HANGERS, SLACK, Played, acknowledge_all, bridge, during, new_zeros
+from harness.known import known_issue, symptom
 from harness.revised_sites import RevisedSite
 from harness.sites import with_cells, write_site
 from harness.web.fake import Log, decide, decide_exactly
@@ -385,13 +386,69 @@ def test_a_second_failure_that_is_far_worse_raises_an_unacknowledged_alarm_again
 
 @pytest.mark.parametrize("failing", [FIVE, OTHERS], ids=["five", "all"])
 @pytest.mark.parametrize("dead", [(), [(HANGERS, HANGERS + 8)]], ids=["certain", "uncertain"])
-@pytest.mark.parametrize("value", [4000, 5550])
+@pytest.mark.parametrize("value", [4000, 5550, 5700])
 def test_members_that_fail_to_where_an_alarmed_one_reads_raise_an_alarm(tmp_path, failing, dead, value):
     rows = bridge(70)
     rows[5:, SLACK] = rows[20:, failing] = value
     played = Played(tmp_path, rows, gone=during(0, 70, *dead), seen=[10, 32, 45])
     assert played.changes("raised") == [(7, SLACK), (29, SLACK)]
     assert all("may have failed alike" in each.alarm.reason for each in played.events if each.round >= 29)
+
+
+def test_members_that_creep_to_a_slightly_damaged_one_raise_an_alarm(tmp_path):
+    rows = bridge(120)
+    rows[5:, SLACK] = 6320
+    rows[30:, FIVE] = np.interp(range(30, 120), (30, 70), (6050, 6320))[:, None]
+    rises = Played(tmp_path, rows, seen=[10]).changes("raised")
+    assert rises[0] == (7, SLACK)
+    assert rises[1:]
+
+
+@known_issue("a mesh knows only that its distance is now under d, as it may be by noise")
+def test_members_that_leap_to_an_outlier_at_the_very_threshold_raise_an_alarm(tmp_path):
+    rows = bridge(40)
+    rows[5:, SLACK] = rows[20:, FIVE] = 5810
+    rises = Played(tmp_path, rows, seen=[10]).changes("raised")
+    assert rises[0] == (7, SLACK)
+    with symptom():
+        assert rises[1:]
+
+
+@pytest.mark.parametrize(("value", "rises"), [(5700, [7, 35]), (6050, [7])], ids=["it stands", "mended"])
+def test_the_end_of_a_slight_spell_is_judged_once_its_sensor_is_watched(tmp_path, value, rises):
+    site, panel, events = small_site(tmp_path), Panel(), []
+    for number in range(5, 40):
+        listed = {"outliers": {4: (5700, 70)}} if number < 20 else {}
+        made_up = decide(site, number, **listed, values=[Value(4, value, None)] * (number >= 35))
+        events += panel.take_round(made_up, site)
+        acknowledge_all(panel)
+    assert [each.round for each in events if each.change == "raised"] == rises
+
+
+@pytest.mark.parametrize("dead", [(), [(HANGERS, HANGERS + 8)]], ids=["certain", "uncertain"])
+def test_an_outlier_that_takes_none_of_a_load_pages_once_at_its_new_distance(tmp_path, dead):
+    rows = bridge(90)
+    rows[5:, SLACK] = 5700
+    rows[20:40, OTHERS] += 2700
+    rows[60:, OTHERS] += 2700
+    played = Played(tmp_path, rows, gone=during(0, 90, *dead), seen=[10, 30, 50])
+    assert (played.changes("raised"), played.active[SLACK].severity) == ([(7, SLACK), (22, SLACK)], 4)
+
+
+@pytest.mark.parametrize(("load", "rises"), [(0, []), (2700, [(32, SLACK)])])
+def test_what_a_new_zero_adds_to_a_distance_is_no_growth_and_hides_none(tmp_path, load, rises):
+    rows = bridge(40)
+    rows[5:, SLACK] = 5700
+    rows[30:, OTHERS] += load
+    played = Played(tmp_path, rows, edits={20: new_zeros(1500, [SLACK])}, seen=[10])
+    assert played.changes("raised") == [(7, SLACK), *rises]
+
+
+def test_a_new_zero_that_ends_a_slight_spell_pages_nobody(tmp_path):
+    rows = bridge(40)
+    rows[5:, SLACK] = 5700
+    played = Played(tmp_path, rows, edits={20: new_zeros(-350, [SLACK])}, seen=[10])
+    assert (played.changes("raised"), played.resettable) == ([(7, SLACK)], {SLACK: True})
 
 
 def test_a_gauge_that_traffic_swings_does_not_page_as_failed_alike_when_a_load_lifts_the_others(tmp_path):
@@ -413,7 +470,7 @@ def test_members_that_creep_to_an_alarmed_one_page_though_it_had_grown(tmp_path,
 
 def test_members_that_snap_just_after_an_alarmed_one_page_though_it_has_moved(tmp_path):
     rows = bridge(50)
-    rows[5:, SLACK], rows[20:, SLACK], rows[22:, FIVE] = 5550, 3000, 3000
+    rows[5:, SLACK], rows[20:, SLACK], rows[22:, FIVE] = 5700, 3000, 3000
     assert Played(tmp_path, rows, seen=[10]).changes("raised") == [(7, SLACK), (31, SLACK)]
 
 

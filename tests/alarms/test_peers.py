@@ -63,6 +63,13 @@ def test_a_member_that_fails_to_where_a_failed_crowd_reads_raises_an_alarm(tmp_p
     assert Feed(tmp_path).play(rows) == [(7, SLACK), *((22, each) for each in FIVE), (47, 20)]
 
 
+@pytest.mark.parametrize("value", [5700, 5810])
+def test_members_that_leap_to_a_slight_outlier_raise_its_alarm_again(tmp_path, value):
+    rows = bridge(40)
+    rows[5:, SLACK] = rows[20:, FIVE] = value
+    assert Feed(tmp_path).play(rows) == [(7, SLACK), (29, SLACK)]
+
+
 @pytest.mark.parametrize("order", ["forwards", "backwards", "shuffled"])
 def test_a_brief_failure_in_a_failed_crowd_raises_an_alarm_in_whatever_order_a_backlog_comes(tmp_path, order):
     feed, rows, ticks = Feed(tmp_path), bridge(90), [*range(1, 70)]

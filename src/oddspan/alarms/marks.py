@@ -6,6 +6,9 @@
 3. A listing is *news* unless it lies within the *deadband* of its spell's last *mark* before it, or else of
    its first. The deadband is `Terms.band`, or half of the mark's distance if that is certain and more.
    An uncertain mark may yet fall, so it has none for the certain listings from before it.
+   A listing is also news if its distance is twice the mark's, and `Terms.band` more. Missing sensors lengthen
+   a distance, so that listing must be certain, or its verdict must cover as many sensors as the mark's.
+   What a revision adds to a distance does not count.
 4. News is counted as in `tracks.py`. Once it has lasted for `on` listings, their median becomes a mark.
 5. If a fuller verdict shows a listing's reading sound, the listing falls, and so does its mark. Uncertain
    listings of that value are then no news, or a logger that is always late would page for each batch.
@@ -79,6 +82,8 @@ class ListedReading(Struct, array_like=True, gc=False):
     quiet: int = 0
     """The sound readings since the listing before it."""
     is_mark: bool = False
+    covered: int | None = None
+    """How many readings its verdict had, if its distance is that verdict's from their k-th nearest."""
 
 
 class News(NamedTuple):
@@ -95,6 +100,8 @@ class Course(Struct, omit_defaults=True):
     """Their instants, in the order in which they came."""
     terms: dict[int, Terms] = field(default_factory=dict)
     """By revision."""
+    added: dict[int, float] = field(default_factory=dict)
+    """By revision: what that one and those before it have added to its distance, in its unit."""
     quiet: int = LONG
     """The sound readings since the last listing."""
     forgotten: Ranges = field(default_factory=list)
@@ -235,7 +242,7 @@ class Course(Struct, omit_defaults=True):
                 self.forget([each for each in self.listings if each.is_mark][:-_KEPT_MARKS])
 
     def has_shown(self, own: ListedReading) -> bool:
-        return any(self.is_comparable(each, own) and self.covers(each, own) for each in self.shown)
+        return any(self.is_comparable(each, own) and self._stands_for(each, own) for each in self.shown)
 
     def show(self, mark: ListedReading) -> None:
         self.shown = [*self.shown[-_KEPT_MARKS:], mark]
@@ -264,11 +271,32 @@ class Course(Struct, omit_defaults=True):
     def note_terms(self, revision: int, terms: Terms) -> None:
         used = {each.revision for each in (*self.listings, *self.fallen, *self.shown)}
         self.terms = {each: self.terms[each] for each in sorted(used)} | {revision: terms}
+        self.added = {each: self.added[each] for each in self.terms if each in self.added}
+
+    def note_revised(self, own: ListedReading, terms: Terms, is_alike: bool) -> None:
+        """Before its first listing under a revision, which `is_alike` if it has changed no distance."""
+        last = self.listings[-1]
+        leap = own.distance * terms.resolution - last.distance * self.terms[last.revision].resolution
+        if added := self.added.get(last.revision, 0) + (0 if is_alike else max(leap, 0)):
+            self.added[own.revision] = added
+        self.note_terms(own.revision, terms)
 
     def _is_news(self, own: ListedReading, mark: ListedReading | None) -> bool:
         is_doubted = mark and own.certain and not mark.certain and own.instant < mark.instant
-        is_covered = mark and not is_doubted and self.covers(mark, own)
+        is_covered = mark and not is_doubted and self._stands_for(mark, own)
         return not is_covered and not self.is_refuted(own)
+
+    def _stands_for(self, mark: ListedReading, own: ListedReading) -> bool:
+        return self.covers(mark, own) and not self._has_grown(mark, own)
+
+    def _has_grown(self, mark: ListedReading, own: ListedReading) -> bool:
+        """By its distance, as when the others take a load and it takes none."""
+        if own.covered is None or not (own.certain or own.covered >= (mark.covered or LONG)):
+            return False
+        then, now = self.terms[mark.revision], self.terms[own.revision]
+        revised = self.added.get(own.revision, 0) - self.added.get(mark.revision, 0)
+        growth = (own.distance * now.resolution - revised) / then.resolution - mark.distance
+        return growth >= max(mark.distance, then.band) and now.is_like(then)
 
     def _first_news(self, rule: Delays) -> News | None:
         """The count as it stood tells of its last listing, as what it has forgotten may have a part."""

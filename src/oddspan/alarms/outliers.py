@@ -3,13 +3,15 @@
 1. Each new mark pages. But an unacknowledged alarm pages no value twice.
 2. A spell is *serious* if one of its marks has a distance of 2 d. Its end may only mean that others have
    failed alike. So an acknowledged alarm then pages once, unless the value is known to be back within 2 d of
-   `before`, or the marks were uncertain and missing sensors have returned.
+   `before`, or the marks were uncertain and missing sensors have returned. The end of a slighter spell pages
+   likewise if the others are known to have come to the sensor, and not it to them.
 3. An alarm whose marks have all fallen is disproved.
 4. In a channel that awaits a revision's letters, an uncertain listing counts as a missing reading.
 """
 
 from collections.abc import Container, Iterable
-from functools import partial
+from functools import cache, partial
+from itertools import takewhile
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -40,6 +42,7 @@ from oddspan.alarms.samples import (
     Table,
     column_of,
     find,
+    measures_alike,
     samples_in,
     table_of,
     under,
@@ -47,6 +50,7 @@ from oddspan.alarms.samples import (
 from oddspan.alarms.stretches import common, is_among, union, without
 from oddspan.alarms.tracks import Delays
 from oddspan.log.decision import PEAKS, Decision, Ranges, members, ranges
+from oddspan.log.values import values_of
 from oddspan.settings.schema import Channel
 from oddspan.site.model import Site, ranges_of
 
@@ -54,6 +58,9 @@ DISPROVED: Final = "a fuller verdict has disproved the listings that raised it"
 NOT_BACK: Final = "was not known to be back when its spell ended, so others may have failed alike"
 _LEAP_ROUNDS: Final = 120
 """After a leap, the value from before it is kept for so long. A load can hide damage for a while."""
+_FALL_TO_THRESHOLD: Final = 1 / 8
+_FALL_TO_DISTANCE: Final = 1 / 2
+"""In thresholds. With less, sound gauges at the edge of their channel page when their spells end."""
 _PRESENT: Final = Observation(Condition.PRESENT)
 _ABSENT: Final = Observation(Condition.ABSENT)
 _UNKNOWN: Final = Observation(Condition.UNKNOWN)
@@ -78,7 +85,7 @@ class OutlierCase(Struct, array_like=True):
     read: int = -(2**62)
     """The instant of `latest`."""
     is_astray: bool = False
-    """That spell was serious, and its value was not known to be back."""
+    """Others may have ended that spell, by failing alike."""
 
     @property
     def severity(self) -> int:
@@ -144,11 +151,15 @@ class OutlierAlarms(Struct, omit_defaults=True):
         for index, channel in enumerate(decision.channels):
             for sensor, value, distance, certain in channel.threshold:
                 if certain or index not in unsettled:
-                    listed[sensor] = ListedReading(
-                        at.instant, value, distance, certain, site.revision, time_ms
-                    )
+                    own = ListedReading(at.instant, value, distance, certain, site.revision, time_ms)
+                    own.covered = None if sensor in verdict.among_failed else decision.covered
+                    listed[sensor] = own
                 else:
                     unknown.append(sensor)
+        for sensor in listed.keys() & self.courses.of.keys():
+            if (course := self.courses.of[sensor]).listings and site.revision not in course.terms:
+                is_alike = measures_alike(sensor, course.listings[-1].revision, site)
+                course.note_revised(listed[sensor], _terms(sensor, site), is_alike)
         taken = self.courses.take(listed, ranges(unknown), at, rule, partial(_terms, site=site))
         for sensor in sorted(taken.listed & self.cases.keys()):
             if listed[sensor].certain and not (case := self.cases[sensor]).certain and not case.disproved:
@@ -167,7 +178,7 @@ class OutlierAlarms(Struct, omit_defaults=True):
                 case.disproved = True
                 news.disproved.append(case.alarm)
         self._note_values(verdict.values, listed, at, site)
-        self._close_spells(site, at, heed, news)
+        self._close_spells(decision, site, at, heed, news)
         alone = {s: each for s, each in listed.items() if s not in verdict.among_failed}
         judged = at.fresh(without(at.own.judged, ranges(unknown)), "judged") if self.cases else []
         is_current = not at.late and site.revision >= revision
@@ -290,17 +301,30 @@ class OutlierAlarms(Struct, omit_defaults=True):
         self.cases[sensor] = OutlierCase(alarm, latest, before, has_moved)
         return self.cases[sensor]
 
-    def _close_spells(self, site: Site, at: Placement, heed: OperatorState, news: LatchNews) -> None:
+    def _close_spells(
+        self, decision: Decision, site: Site, at: Placement, heed: OperatorState, news: LatchNews
+    ) -> None:
         """Rule 2."""
+        saved = cache(lambda: values_of(decision))
         for sensor, case in sorted(self.cases.items()):
             course, off = self.courses.of[sensor], site.alarms.off_rounds
             if case.closed == course.last_mark or not course.has_ended(off):
                 continue
             spell = [each for each in course.spells(off) if any(own.is_mark for own in each)][-1]
-            case.closed = course.last_mark
-            case.is_astray = not _release(sensor, site) and _is_astray(
-                case, course, spell, site, at.chronology
-            )
+            marks = [each for each in spell if each.is_mark]
+            serious = [each for each in marks if is_serious(each, course, _channel(sensor, site))]
+            if _release(sensor, site) or _lacked_twins(sensor, serious or marks, spell, site, at.chronology):
+                is_astray = False
+            elif serious:
+                is_astray = not _is_near_before(case, spell[-1], site)
+            elif case.read > course.listings[-1].instant:
+                own = saved().get(sensor) if case.read == at.instant else None
+                is_astray = _is_joined(case, spell, own and own.distance, site)
+            elif _is_joined(case, spell, None, site):
+                continue  # Its first value after the spell will tell.
+            else:
+                is_astray = False
+            case.closed, case.is_astray = course.last_mark, is_astray
             if case.is_astray and _pages(case.alarm, heed, news):
                 course.shown = []
                 news.rises.append(_rise(case, spell[-1], True, None))
@@ -416,26 +440,43 @@ def _pages(alarm: AlarmId, heed: OperatorState, news: LatchNews) -> bool:
     return heed.has_set_aside(alarm) and not any(rise.alarm == alarm for rise in news.rises)
 
 
-def _is_astray(
-    case: OutlierCase, course: Course, spell: list[ListedReading], site: Site, chronology: Chronology
+def _lacked_twins(
+    sensor: int, marks: list[ListedReading], spell: list[ListedReading], site: Site, chronology: Chronology
 ) -> bool:
-    sensor, last = case.alarm.sensor, spell[-1]
-    if not (
-        serious := [
-            each for each in spell if each.is_mark and is_serious(each, course, _channel(sensor, site))
-        ]
-    ):
+    """Whether these marks are all uncertain, and sensors of the channel have returned since their spell."""
+    if any(each.certain for each in marks):
         return False
-    if not any(each.certain for each in serious):
-        channel = ranges_of(site.channel_of == site.channel_of[sensor])
-        read = union(*(covered.read for _, _, covered in chronology.after(last.instant)))
-        if without(common(read, channel), union(*(chronology.read_at(each.instant) for each in spell))):
-            return False
+    channel = ranges_of(site.channel_of == site.channel_of[sensor])
+    read = union(*(covered.read for _, _, covered in chronology.after(spell[-1].instant)))
+    return bool(without(common(read, channel), union(*(chronology.read_at(each.instant) for each in spell))))
+
+
+def _is_near_before(case: OutlierCase, last: ListedReading, site: Site) -> bool:
     if case.before is None or case.read <= last.instant:
-        return True
+        return False
+    sensor = case.alarm.sensor
     then, now = (_terms(sensor, under(site, each.revision)) for each in (case.before, case.latest))
     gap = abs(now.level(case.latest.value) - then.level(case.before.value))
-    return not (now.is_like(then) and gap < SERIOUS * then.band / DEADBAND * then.resolution)
+    return now.is_like(then) and gap < SERIOUS * then.band / DEADBAND * then.resolution
+
+
+def _is_joined(case: OutlierCase, spell: list[ListedReading], distance: int | None, site: Site) -> bool:
+    """Whether its distance has fallen by more than its value has swung, since any `on_rounds` listings.
+
+    It has fallen to under d, and to `distance` if that is known. A serious fall needs only the last listing.
+    """
+    sensor, site = case.alarm.sensor, under(site, case.latest.revision)
+    threshold, on = _channel(sensor, site).threshold_steps or 1, site.alarms.on_rounds
+    apart = (1 + _FALL_TO_THRESHOLD) * threshold
+    if distance is not None:
+        apart = min(apart, distance + _FALL_TO_DISTANCE * threshold)
+    swing, distances = 0, []
+    for each in takewhile(lambda each: measures_alike(sensor, each.revision, site), reversed(spell)):
+        swing = max(swing, abs(case.latest.value - each.value))
+        distances.append(each.distance)
+        if min(distances[-on:]) - swing >= (apart if len(distances) >= on else SERIOUS * threshold):
+            return True
+    return False
 
 
 def _release(sensor: int, site: Site) -> str | None:

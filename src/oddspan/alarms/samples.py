@@ -111,6 +111,24 @@ def steps_under(table: Table, site: Site, latest: Site) -> NDArray[np.float64]:
     return np.asarray(steps)
 
 
+def measures_alike(sensor: int, revision: int, site: Site) -> bool:
+    """Whether the same readings give it the same distance under that earlier revision as under this one."""
+    if revision >= site.revision:
+        return True
+    then = under(site, revision)
+    return _are_alike(then, int(then.channel_of[sensor]), site, int(site.channel_of[sensor]))
+
+
+@lru_cache(64)
+def _are_alike(old: Site, old_channel: int, new: Site, new_channel: int) -> bool:
+    def terms(site: Site, channel: int) -> object:
+        sensors, own = np.flatnonzero(site.channel_of == channel), site.channels[channel]
+        sensors = sensors[site.measures(sensors)]
+        return own.k, own.unit, sensors.tobytes(), site.gauging(sensors).tobytes()
+
+    return terms(old, old_channel) == terms(new, new_channel)
+
+
 def under(site: Site, revision: int) -> Site:
     """That revision's site, unless it is later than this one."""
     while site.previous and site.revision > revision:
