@@ -275,12 +275,18 @@ def without_one(d):
 
 
 def _outlive(d, dead, loser):
+    """The two must resume without the dead one, unless one of them knows that it has lost data."""
+    folders = set()
+
     def draw():
         needs, fault = _draw(d, loser)
+        if fault.func is _swap_folders and loser in needs:
+            folders.add(fault.args[-1])
         return draw() if dead in needs else (needs, fault)
 
     _overlap(d, draw)
-    d.resume([dead])
+    if folders <= {"old"}:
+        d.resume([dead])
     d.start(dead)
 
 

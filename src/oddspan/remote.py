@@ -182,7 +182,7 @@ class Remote(StationSource):
     def go_on_without(self, name: str) -> Status:
         """Vouches that no disk of the two other stations is an old copy, and returns once they save."""
         status, until_s = self._post("stations/go-on-without", Status, name=name), time.monotonic() + _GO_ON_S
-        while not (status.saving and status.left_out == name):
+        while not (status.saving and (status.left_out == name or name not in status.stations)):
             if time.monotonic() > until_s:
                 raise UserError(f"the stations took the order, but do not save yet: {status.reason}")
             time.sleep(_POLL_S)

@@ -182,6 +182,39 @@ def test_a_cluster_file_with_a_mistake_changes_nothing(tmp_path, processes):
     cluster.goes_on("ab")
 
 
+def test_a_cluster_file_that_keeps_one_station_changes_nothing_even_after_a_restart(tmp_path, processes):
+    cluster = Changing(tmp_path, processes, "ab")
+    urls = {name: cluster.url(name) for name in "ab"}
+    cluster.url = lambda name="a": urls[name]
+    cluster.edit("ade")
+    until(lambda: processes.log.read_text().count("goes on with the stations that it knows") >= 3)
+    cluster.goes_on("ab")
+    cluster.kill("a")
+    cluster.start("a")
+    cluster.goes_on("ab")
+
+
+def test_a_url_that_is_added_to_a_running_cluster_makes_every_station_need_a_token(tmp_path, processes):
+    cluster = Changing(tmp_path, processes, "ab")
+    with processes.http.stream("GET", f"{cluster.url()}/api/stream") as stream:
+        assert stream.status_code == 200
+        cluster.file.write_text(cluster.file.read_text().replace('"a",', '"a", url = "https://a.example",'))
+        for name in "ab":
+            until(lambda name=name: cluster.get(name, "rounds").status_code == 401)
+        stream.read()
+    user = {"name": "nobody", "role": "administrator"}
+    assert processes.http.post(f"{cluster.url()}/api/users", json=user).status_code == 401
+
+
+def test_going_on_without_a_station_that_the_file_no_longer_lists_returns(tmp_path, processes):
+    cluster = Changing(tmp_path, processes)
+    cluster.kill(*"abc")
+    cluster.edit("ab")
+    cluster.start(*"ab")
+    assert cluster.order("c", "a and b go on from").returncode == 0
+    cluster.goes_on("ab")
+
+
 def test_a_copy_follows_and_serves_and_becomes_a_cluster_when_the_site_is_lost(tmp_path, processes):
     def has_paged():
         reasons = (change["reason"] or "" for body in list(hook.accepted) for change in body["changes"])

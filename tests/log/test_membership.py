@@ -355,6 +355,30 @@ def test_the_edit_of_one_file_changes_no_membership():
     assert not changes(stations) and stations.status("a").saving and not stations.status("c").serving
 
 
+@pytest.mark.parametrize(
+    ("listed", "at"), [("ab", "b"), ("ac", "c"), ("bc", "ac"), ("ade", "abc"), ("de", "abc")]
+)
+@pytest.mark.parametrize("restart", [False, True])
+def test_a_file_that_the_log_does_not_follow_costs_no_spare(listed, at, restart):
+    stations, rounds = saving()
+    stations.edit_files(listed, at=at)
+    stations.run(5, rounds)
+    reboot(stations, rounds, at * restart)
+    assert saves_again(stations, rounds)
+    stations.kill("a")
+    assert saves_again(stations, rounds) and not changes(stations)
+
+
+@pytest.mark.parametrize("at", ["bc", "abc"])
+def test_a_leader_that_two_files_have_ceased_to_list_is_removed_and_learns_of_it(at):
+    stations, rounds = saving()
+    assert stations.leader() == "a"
+    stations.edit_files("bc", at=at)
+    stations.run(10, rounds)
+    assert stations.members.stations == ("b", "c") and {*statuses(stations)} == {"complete"}
+    assert stations.duty("a") is None and "no member" in stations.status("a").reason
+
+
 def test_a_station_that_is_added_but_never_starts_is_not_needed():
     stations, rounds = saving("ab")
     stations.edit_files("abc")

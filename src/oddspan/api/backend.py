@@ -4,6 +4,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from datetime import datetime
 from pathlib import Path
+from threading import Event
 from typing import NamedTuple, Protocol
 
 from oddspan.api.holdings import Holding
@@ -203,7 +204,9 @@ class WebOptions:
     """Rounds go by the wall clock."""
     alertmanagers: Sequence[str] = ()
     """The URLs of those that get each alarm that awaits acknowledgement."""
+    exposed: Event = field(default_factory=Event)
+    """Set for good once an edit of the cluster file has ended `local`."""
 
     @property
     def is_local(self) -> bool:
-        return self.local or self.token is None
+        return (self.local and not self.exposed.is_set()) or self.token is None

@@ -146,9 +146,15 @@ class ReplicaNode:
             self._messages.append((peer, message))
 
     def set_stations(self, stations: Sequence[str], copies: Sequence[str] = ()) -> None:
-        """Those of its cluster file. It talks to no others."""
+        """Those of its cluster file."""
         self._listed, self._copies = tuple(stations), tuple(copies)
-        self._peers = [name for name in (*stations, *copies) if name != self.status.name]
+
+    @property
+    def _peers(self) -> list[str]:
+        """A file takes no member away. One that the log has dropped learns that, if it is still heard."""
+        heard = self._election.beats if self._open else ()
+        names = *self._listed, *self._copies, *self._replica.members.stations, *heard
+        return [name for name in dict.fromkeys(names) if name != self.status.name]
 
     def go_on_without(self, gone: str) -> Future[Waiver]:
         """An operator vouches for the disks of the two other stations. The future may raise UserError."""
@@ -257,7 +263,9 @@ class ReplicaNode:
         self._replica = replica = Replica(self.status.name, founders, state, self._new_start())
         # One that has joined this log may hold only a part of it, from before all its present stations.
         stations = replica.members.stations
-        if replica.name not in disks.claims and {*stations}.isdisjoint((replica.name, *self._peers)):
+        if replica.name not in disks.claims and {*stations}.isdisjoint(
+            (replica.name, *self._listed, *self._copies)
+        ):
             raise LastingError(f"{store.path.parent} holds {ANOTHER_CLUSTER} {', '.join(stations)}")
         self._trust = Trust(replica, identity, disks, now_s)
         self._refuse_if_replaced()
@@ -351,7 +359,8 @@ class ReplicaNode:
             election.freed_s = now_s
 
         election.gateways = self._gateways[0]
-        election.fit = self._fitness[0] and repair.transfer.broken is None and not self._is_slow()
+        is_hindrance = self._is_slow() or self._seating.is_in_the_way(self._listed)
+        election.fit = self._fitness[0] and repair.transfer.broken is None and not is_hindrance
         election.frontier, election.placing = self._queue.frontier.rounds, self._ledger.end.placing
         self._take_waivers()
         election.tick(now_s)
@@ -371,7 +380,7 @@ class ReplicaNode:
         self._look_for_damage(now_s)
         fault = repair.transfer.fault
         own = structs.replace(self._own_status(), damage=fault and f"its log has a fault: {fault}")
-        unlisted = {peer: _UNLISTED for peer in replica.witnesses.difference(self._peers)}
+        unlisted = {peer: _UNLISTED for peer in replica.witnesses.difference(self._listed, election.beats)}
         self.status = standing(own, replica, election, trust.strangers | unlisted, is_copy)
         self._notes.follow(readable=True)
         self._polls.settle(replica, election.voters)

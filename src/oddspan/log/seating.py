@@ -39,8 +39,7 @@ class Seating:
         partners = {peer: beat for peer, beat in self._election.voters.items() if beat.listed}
         if not partners:
             return None
-        is_agreed = any({*beat.listed} == {*listed} for beat in partners.values())
-        wanted = {*(listed if is_agreed else members.stations)}
+        wanted = self._wanted(listed)
         if replica.gone in members.stations:
             return members.leaving_out(replica.gone, is_gone=True)
         if len(members.voters) > 2:
@@ -53,6 +52,21 @@ class Seating:
         elif members.left_out in upgraded and self._is_ready(members.left_out):
             return members.leaving_out("")
         return None
+
+    def is_in_the_way(self, listed: Collection[str]) -> bool:
+        """Whether the two other voters ask for a change that this station would not make as leader."""
+        return self._asked(listed) != self._wanted(listed)
+
+    def _asked(self, listed: Collection[str]) -> set[str]:
+        """By the files of two voters that are to stay, or else the stations that there are."""
+        files = {peer: {*beat.listed} for peer, beat in self._election.voters.items()}
+        staying = [each for name, each in (files | {self._replica.name: {*listed}}).items() if name in each]
+        return next((each for each in staying if staying.count(each) > 1), {*self._replica.members.stations})
+
+    def _wanted(self, listed: Collection[str]) -> set[str]:
+        """A leader must stay, and must be able to reach a new station."""
+        is_own = self._replica.name in listed and self._asked(listed) == {*listed}
+        return {*(listed if is_own else self._replica.members.stations)}
 
     def _is_ready(self, peer: str) -> bool:
         standing = self._election.present.get(peer)

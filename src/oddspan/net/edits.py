@@ -1,41 +1,139 @@
-"""A running process follows the stations and copies in its cluster file. Other edits need a restart."""
+"""A running process follows the stations and copies in its cluster file. Other edits need a restart.
+
+The file only proposes, and the log decides. So a process takes up a new station at once, but goes on talking
+to a *former* one, which the file has ceased to list, for as long as the log may need it.
+"""
 
 import asyncio
 import logging
-from collections.abc import AsyncIterator, Callable
+import time
+from collections.abc import AsyncIterator, Callable, Collection
 from contextlib import suppress
 from pathlib import Path
 from typing import Final
 
+import msgspec
 from msgspec import structs
 
 from oddspan.errors import UserError
-from oddspan.net.config import Cluster, load_cluster
+from oddspan.net.config import Cluster, Station, load_cluster
+from oddspan.runtime.files import write_whole
 
 log = logging.getLogger(__name__)
 
 READ_S: Final = 1.0
+LINGER_S: Final = 30.0
+"""A former station is kept so much longer. It learns meanwhile that it was removed, or it may restart."""
 
 
-async def edits(cluster: Cluster, take: Callable[[Cluster], None]) -> AsyncIterator[Cluster]:
-    """The cluster after each edit. An edit for which `take` raises UserError is tried again and again.
+class Roster:
+    """Whom a process talks to. This one is for a process without a log, which can only see who answers."""
 
-    A file counts once it reads the same twice, as half of one may parse.
-    """
-    path, last, taken, complaint = Path(cluster.file), None, None, None
+    def __init__(self, cluster: Cluster) -> None:
+        self.listed = cluster
+        """By the file."""
+        self.cluster = cluster
+        """With the former stations too."""
+        self._before: Collection[str] = ()
+        """The stations before the last edit."""
+        self._needed_s: dict[str, float] = {}
+
+    async def follow(self, up: Collection[str]) -> AsyncIterator[None]:
+        """Yields after each change. The peers in `up` are those that are connected at the time."""
+        async for listed in _listings(self.listed):
+            if self.take(listed, up, time.monotonic()):
+                yield
+
+    def take(self, listed: Cluster, up: Collection[str], now_s: float) -> bool:
+        """Returns whether anything has changed."""
+        before = self.listed, self.cluster
+        if listed != self.listed:
+            self.listed, self._before = listed, self.cluster.station_names
+            self._tell()
+        stations, place = list(listed.stations), 0
+        taken_over = {each.address for each in listed.keepers if each.name in up}
+        for each in self.cluster.stations:
+            names = [station.name for station in stations]
+            if each.name in names or self._needs(each.name, up):
+                self._needed_s[each.name] = now_s
+            if each.name in names:
+                place = names.index(each.name) + 1
+            elif now_s - self._needed_s.setdefault(each.name, now_s) < LINGER_S and (
+                each.address not in taken_over or each.name in up
+            ):
+                stations.insert(place, each)  # In its old order, which says who dials whom.
+                place += 1
+        copies = (copy for copy in listed.copies if all(copy.name != each.name for each in stations))
+        self.cluster = structs.replace(listed, stations=(*stations,), copies=(*copies,))
+        return before != (self.listed, self.cluster)
+
+    def _needs(self, former: str, up: Collection[str]) -> bool:
+        """Not if two stations that stay could remove it, or if a whole other set has taken over."""
+        listed = self.listed.station_names
+        can_remove = sum(name in up and name in self._before for name in listed) > 1
+        return not can_remove and (former in up or not all(name in up for name in listed))
+
+    def _tell(self) -> None:
+        listed = self.listed
+        log.info(
+            "the cluster file now lists %s", ", ".join(f"{s.name} at {s.address}" for s in listed.keepers)
+        )
+        if mistake := self._mistake():
+            log.error("%s %s; this process goes on with the stations that it knows too", listed.file, mistake)
+
+    def _mistake(self) -> str | None:
+        kept = {*self._before} & {*self.listed.station_names}
+        return None if len(kept) > 1 else f"keeps fewer than two of the stations {', '.join(self._before)}"
+
+
+class MemberRoster(Roster):
+    """For a station or a copy, which asks its log. Its `memory` keeps the addresses over a restart."""
+
+    def __init__(
+        self,
+        cluster: Cluster,
+        memory: Path,
+        is_member: Callable[[str], bool],
+        objection: Callable[[Collection[str]], str | None],
+    ) -> None:
+        super().__init__(cluster)
+        self._memory, self._is_member, self._objection = memory, is_member, objection
+        with suppress(OSError, msgspec.DecodeError):
+            known = msgspec.json.decode(memory.read_bytes(), type=tuple[Station, ...])
+            self.cluster = structs.replace(cluster, stations=known)
+        self.take(cluster, (), time.monotonic())
+
+    async def follow(self, up: Collection[str]) -> AsyncIterator[None]:
+        await self._remember()
+        async for _ in super().follow(up):
+            yield
+            await self._remember()
+
+    async def _remember(self) -> None:
+        if self.listed.file and not self.listed.lockstep:
+            with suppress(OSError):
+                await asyncio.to_thread(write_whole, self._memory, msgspec.json.encode(self.cluster.stations))
+
+    def _needs(self, former: str, up: Collection[str]) -> bool:
+        return self._is_member(former)
+
+    def _mistake(self) -> str | None:
+        return self._objection(self.listed.station_names)
+
+
+async def _listings(cluster: Cluster) -> AsyncIterator[Cluster]:
+    """The last sound file, every `READ_S`. A file counts once it reads the same twice, as half may parse."""
+    path, last, taken = Path(cluster.file), None, None
     while cluster.file and not cluster.lockstep:
         await asyncio.sleep(READ_S)
         before, last = last, None
         with suppress(OSError):
             last = await asyncio.to_thread(path.read_bytes)
-        if last is None or last != before or last == taken:
-            continue
-        try:
-            found = await asyncio.to_thread(load_cluster, path, text=last)
-            take(edited := structs.replace(cluster, stations=found.stations, copies=found.copies))
-        except UserError as error:
-            if complaint != (complaint := str(error)):
+        if last is not None and last == before and last != taken:
+            taken = last
+            try:
+                found = await asyncio.to_thread(load_cluster, path, text=last)
+                cluster = structs.replace(cluster, stations=found.stations, copies=found.copies)
+            except UserError as error:
                 log.error("%s; this process goes on with the stations that it knows", error)
-        else:
-            taken, complaint = last, None
-            yield edited
+        yield cluster

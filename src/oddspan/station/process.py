@@ -12,16 +12,19 @@ import asyncio
 import gc
 import logging
 import sys
+import threading
 import time
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Collection, Coroutine
 from contextlib import closing
+from dataclasses import replace
 from pathlib import Path
 from typing import Any, Final
 
 from oddspan.api.holdings import Borrowing, Lending
-from oddspan.errors import UserError
 from oddspan.log.messages import ClockSample
+from oddspan.log.node import ReplicaNode
 from oddspan.net.config import Address, Cluster, Role
+from oddspan.net.edits import MemberRoster
 from oddspan.net.transport import Endpoint, Handler, is_crowded
 from oddspan.runtime.files import exclusive
 from oddspan.runtime.process import give_back_large_blocks, run_process, together
@@ -38,6 +41,8 @@ log = logging.getLogger(__name__)
 
 CACHES: Final = "derived.sqlite", "values.sqlite", "exceedances.sqlite", "archive.sqlite"
 """The files that know their log only by its digests."""
+ADDRESSES: Final = "stations.json"
+"""Those of the stations that it last talked to, in case its cluster file has lost a member."""
 SWITCH_S: Final = 0.00005
 """After each socket call, the event loop waits this long to get the interpreter back from a busy thread.
 
@@ -78,18 +83,19 @@ async def _serve(cluster: Cluster, name: str, folder: Path, listen: Address | No
     pair, space = ReplicaThread(cluster, name, folder, site), SpaceWatch()
     others, urls = list[str](), dict[str, str]()
     clocks, deposit_exchange = PeerClocks(others), DepositExchange(others)
+    roster, exposed = _roster(cluster, folder, pair.replica_node), threading.Event()
 
-    def follow(edited: Cluster) -> None:
-        status = pair.replica_node.status
-        if status.pair and status.members and len(status.members.voters & {*edited.station_names}) < 2:
-            voters = ", ".join(sorted(status.members.voters))
-            raise UserError(f"{edited.file} must keep two of the voters {voters} until a new one serves")
-        pair.replica_node.set_stations(edited.station_names, edited.copy_names)
-        others[:] = [each for each in edited.station_names if each != name]
+    def follow() -> None:
+        listed, known = roster.listed, roster.cluster
+        if listed.needs_token:
+            exposed.set()
+        pair.replica_node.set_stations(listed.station_names, listed.copy_names)
+        others[:] = [each for each in known.station_names if each != name]
         urls.clear()
-        urls.update({each.name: each.public_url for each in (*edited.keepers, cluster.station(name))})
+        urls.update({each.name: each.public_url for each in known.keepers})
+        urls.setdefault(name, cluster.station(name).public_url)
 
-    follow(cluster)
+    follow()
 
     def from_station(peer: str, message: object) -> None:
         if isinstance(message, ClockSample):
@@ -116,7 +122,8 @@ async def _serve(cluster: Cluster, name: str, folder: Path, listen: Address | No
         from oddspan.station.port_thread import PortThread
         from oddspan.station.services import run_services
 
-        port_server, options = PortThread(cluster, site, pair), web_options(cluster, name, folder, urls)
+        port_server = PortThread(cluster, site, pair)
+        options = replace(web_options(cluster, name, folder, urls), exposed=exposed)
         handlers |= port_server.handlers
         deposit_exchange.own = lambda mesh: port_server.status.holding(mesh)
         parts += [
@@ -137,10 +144,26 @@ async def _serve(cluster: Cluster, name: str, folder: Path, listen: Address | No
     with closing(pair.replica_node):
         try:
             await endpoint.listen(listen)
-            endpoint.dial_stations(follow)
+            endpoint.dial_stations(roster, follow)
             await together(*(part(endpoint) for part in parts))
         finally:
             await endpoint.close()
+
+
+def _roster(cluster: Cluster, folder: Path, node: ReplicaNode) -> MemberRoster:
+    """While its store is not open, any station may be a member."""
+
+    def is_member(name: str) -> bool:
+        members = node.status.members
+        return members is None or name in members.stations
+
+    def objection(listed: Collection[str]) -> str | None:
+        members = node.status.members
+        if members is None or len(members.voters.intersection(listed)) > 1:
+            return None
+        return f"must keep two of the voters {', '.join(sorted(members.voters))} until a new one serves"
+
+    return MemberRoster(cluster, folder / ADDRESSES, is_member, objection)
 
 
 async def _collect_between_rounds(pair: ReplicaThread) -> None:

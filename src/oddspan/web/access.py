@@ -78,13 +78,20 @@ def confirmed_by(station: WebService, known: Accounts) -> Admitted:
 async def is_still_admitted(station: WebService) -> bool:
     """For an answer that goes on for ever."""
     caller, token, *_ = admitted.get()
-    return caller.name is None or station.users.holder(await station.users.last_known(), token) is not None
+    if caller.name is None:
+        return station.options.is_local or _is_shared(station, token)
+    return station.users.holder(await station.users.last_known(), token) is not None
+
+
+def _is_shared(station: WebService, token: str) -> bool:
+    shared = station.options.token
+    return shared is not None and hmac.compare_digest(token.encode(), shared.encode())
 
 
 def _judged(station: WebService, token: str, needed: Role, known: Accounts) -> Admitted:
     """`has_users` stays true when the last is revoked."""
     options, has_users = station.options, known.changes > 0
-    if options.token is not None and hmac.compare_digest(token.encode(), options.token.encode()):
+    if _is_shared(station, token):
         caller = Caller(None, "administrator")
     elif user := station.users.holder(known, token):
         caller = Caller(user.name, user.role)
