@@ -6,7 +6,7 @@ import pytest
 from msgspec import structs
 
 from oddspan.net.config import Cluster, Station
-from oddspan.net.edits import LINGER_S, MemberRoster, Roster
+from oddspan.net.edits import LINGER_S, MemberContacts, Contacts
 
 
 def station(name, at=None):
@@ -17,10 +17,10 @@ def file(names, copies=""):
     return Cluster("site", (*map(station, names),), gateways=1, copies=(*map(station, copies),))
 
 
-def settled(roster, listed, up):
+def settled(contacts, listed, up):
     for now_s in 0, 1, 2 + LINGER_S:
-        roster.take(listed, up, now_s)
-    return "".join(roster.cluster.station_names)
+        contacts.take(listed, up, now_s)
+    return "".join(contacts.cluster.station_names)
 
 
 @pytest.mark.parametrize(
@@ -37,42 +37,42 @@ def settled(roster, listed, up):
     ],
 )
 def test_a_host_drops_a_station_only_where_the_others_can_do_without_it(before, listed, up, kept):
-    assert settled(Roster(file(before)), file(listed), up) == kept
+    assert settled(Contacts(file(before)), file(listed), up) == kept
 
 
 def test_a_host_counts_on_no_new_station_that_it_has_not_reached():
-    roster = Roster(file("ab"))
-    roster.take(file("abd"), "ab", 0)
-    assert settled(roster, file("ad"), "ab") == "abd"
+    contacts = Contacts(file("ab"))
+    contacts.take(file("abd"), "ab", 0)
+    assert settled(contacts, file("ad"), "ab") == "abd"
 
 
 def test_a_host_keeps_a_station_through_a_short_cut():
-    roster = Roster(file("ab"))
+    contacts = Contacts(file("ab"))
     for up, now_s in ("abde", 0), ("abde", 100), ("de", 99 + LINGER_S):
-        roster.take(file("de"), up, now_s)
-    assert roster.cluster.station_names == [*"abde"]
+        contacts.take(file("de"), up, now_s)
+    assert contacts.cluster.station_names == [*"abde"]
 
 
 def test_a_former_station_is_not_dialled_where_its_successor_answers():
-    roster = Roster(file("abc"))
-    roster.take(structs.replace(file("ab"), stations=(*file("ab").stations, station("d", "c"))), "abd", 0)
-    assert roster.cluster.station_names == [*"abd"]
+    contacts = Contacts(file("abc"))
+    contacts.take(structs.replace(file("ab"), stations=(*file("ab").stations, station("d", "c"))), "abd", 0)
+    assert contacts.cluster.station_names == [*"abd"]
 
 
 def test_a_station_keeps_every_member_in_its_place_over_a_restart_until_the_log_drops_it(tmp_path):
     def started(cluster):
-        return MemberRoster(cluster, tmp_path / "memory", lambda name: name in members, lambda listed: None)
+        return MemberContacts(cluster, tmp_path / "memory", lambda name: name in members, lambda listed: None)
 
-    async def remember(roster):
-        following = asyncio.ensure_future(anext(roster.follow(())))
+    async def remember(contacts):
+        following = asyncio.ensure_future(anext(contacts.follow(())))
         while not (tmp_path / "memory").exists():
             await asyncio.sleep(0.01)
         following.cancel()
 
     members = "abc"
     asyncio.run(remember(started(structs.replace(file("abc"), file=str(tmp_path / "cluster.toml")))))
-    roster = started(file("ac", copies="b"))
-    assert settled(roster, file("ac", copies="b"), "") == "abc" and not roster.cluster.copies
+    contacts = started(file("ac", copies="b"))
+    assert settled(contacts, file("ac", copies="b"), "") == "abc" and not contacts.cluster.copies
     members = "ac"
-    roster.take(file("ac", copies="b"), "abc", 3 + 2 * LINGER_S)
-    assert roster.cluster == file("ac", copies="b")
+    contacts.take(file("ac", copies="b"), "abc", 3 + 2 * LINGER_S)
+    assert contacts.cluster == file("ac", copies="b")

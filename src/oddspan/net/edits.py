@@ -26,7 +26,7 @@ LINGER_S: Final = 30.0
 """A former station is kept so much longer. It learns meanwhile that it was removed, or it may restart."""
 
 
-class Roster:
+class Contacts:
     """Whom a process talks to. This one is for a process without a log, which can only see who answers."""
 
     def __init__(self, cluster: Cluster) -> None:
@@ -86,7 +86,7 @@ class Roster:
         return None if len(kept) > 1 else f"keeps fewer than two of the stations {', '.join(self._before)}"
 
 
-class MemberRoster(Roster):
+class MemberContacts(Contacts):
     """For a station or a copy, which asks its log. Its `memory` keeps the addresses over a restart."""
 
     def __init__(

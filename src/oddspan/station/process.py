@@ -24,7 +24,7 @@ from oddspan.api.holdings import Borrowing, Lending
 from oddspan.log.messages import ClockSample
 from oddspan.log.node import ReplicaNode
 from oddspan.net.config import Address, Cluster, Role
-from oddspan.net.edits import MemberRoster
+from oddspan.net.edits import MemberContacts
 from oddspan.net.transport import Endpoint, Handler, is_crowded
 from oddspan.runtime.files import exclusive
 from oddspan.runtime.process import give_back_large_blocks, run_process, together
@@ -83,10 +83,10 @@ async def _serve(cluster: Cluster, name: str, folder: Path, listen: Address | No
     pair, space = ReplicaThread(cluster, name, folder, site), SpaceWatch()
     others, urls = list[str](), dict[str, str]()
     clocks, deposit_exchange = PeerClocks(others), DepositExchange(others)
-    roster, exposed = _roster(cluster, folder, pair.replica_node), threading.Event()
+    contacts, exposed = _contacts(cluster, folder, pair.replica_node), threading.Event()
 
     def follow() -> None:
-        listed, known = roster.listed, roster.cluster
+        listed, known = contacts.listed, contacts.cluster
         if listed.needs_token:
             exposed.set()
         pair.replica_node.set_stations(listed.station_names, listed.copy_names)
@@ -144,13 +144,13 @@ async def _serve(cluster: Cluster, name: str, folder: Path, listen: Address | No
     with closing(pair.replica_node):
         try:
             await endpoint.listen(listen)
-            endpoint.dial_stations(roster, follow)
+            endpoint.dial_stations(contacts, follow)
             await together(*(part(endpoint) for part in parts))
         finally:
             await endpoint.close()
 
 
-def _roster(cluster: Cluster, folder: Path, node: ReplicaNode) -> MemberRoster:
+def _contacts(cluster: Cluster, folder: Path, node: ReplicaNode) -> MemberContacts:
     """While its store is not open, any station may be a member."""
 
     def is_member(name: str) -> bool:
@@ -163,7 +163,7 @@ def _roster(cluster: Cluster, folder: Path, node: ReplicaNode) -> MemberRoster:
             return None
         return f"must keep two of the voters {', '.join(sorted(members.voters))} until a new one serves"
 
-    return MemberRoster(cluster, folder / ADDRESSES, is_member, objection)
+    return MemberContacts(cluster, folder / ADDRESSES, is_member, objection)
 
 
 async def _collect_between_rounds(pair: ReplicaThread) -> None:
