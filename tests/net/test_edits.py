@@ -6,7 +6,7 @@ import pytest
 from msgspec import structs
 
 from oddspan.net.config import Cluster, Station
-from oddspan.net.edits import LINGER_S, MemberContacts, Contacts
+from oddspan.net.edits import LINGER_S, Contacts, MemberContacts
 
 
 def station(name, at=None):
