@@ -1,8 +1,12 @@
 """The product's bounds, made so small that a site of twenty gauges passes them."""
 
 from contextlib import ExitStack, contextmanager
+from functools import partial
 from unittest.mock import patch
 
+from oddspan.medians.book import MedianBook
+
+SPOOL_BYTES, BOOK_BYTES = 10_000, 1000
 SMALL = {
     "api.readings._AT_ONCE": 7,
     "api.readings._NEAR_NOTES": 4,
@@ -25,8 +29,13 @@ SMALL = {
 
 
 @contextmanager
-def small_bounds():
+def bounds_for(ways):
     with ExitStack() as stack:
-        for name, size in SMALL.items():
+        for name, size in SMALL.items() if "small_bounds" in ways else ():
             stack.enter_context(patch(f"oddspan.{name}", size))
+        if "small_spool" in ways:
+            stack.enter_context(patch("oddspan.feed.cells.KEPT_BYTES", SPOOL_BYTES))
+            stack.enter_context(
+                patch("oddspan.feed.spool.MedianBook", partial(MedianBook, kept_bytes=BOOK_BYTES))
+            )
         yield

@@ -13,16 +13,12 @@ from harness.tellings.truth import CABLES, HANGERS, LIMITS, OFF_ROUNDS, ON_ROUND
 
 
 class Alarm(NamedTuple):
-    """A sensor's part in one. Only a limit's has no `raised`, as sensors that join it wait for each other."""
+    """A sensor's part in one. Sensors that join a limit's alarm wait for each other, and may rise later."""
 
     kind: str
     sensor: str
     due: int
     reset: float
-
-    @property
-    def raised(self):
-        return None if self.kind == "limit" else self.due
 
 
 class Expected:
@@ -36,12 +32,13 @@ class Expected:
         self._passings = list(self._beyond())
         self._alarms = [*self._outlier_alarms(), *self._limit_alarms(), *self._drift_alarms()]
 
-    def at_visit(self, chapter):
-        """Before the operator acts."""
+    def at_visit(self, chapter, is_restored):
+        """Before the operator acts. After a restore, the alarms that stand rise once more."""
         active = [each for each in self._alarms if each.due < chapter.stop <= each.reset]
         return {
-            "alarms": {(each.kind, each.sensor, each.raised) for each in active},
-            "pages": {_subject(each) for each in active if each.due >= chapter.start},
+            "alarms": {(each.kind, each.sensor) for each in active},
+            "alarms' times": {each[:3] for each in active if each.kind != "limit"},
+            "pages": {_subject(each) for each in active if each.due >= chapter.start or is_restored},
             "absences": set(self._absent(chapter)),
         }
 
@@ -49,6 +46,7 @@ class Expected:
         exceedances = set(self._exceedances())
         return {
             "values": {(sensor, *each) for sensor, own in self._readings.items() for each in own.items()},
+            "values served twice": set(),
             "medians": {each for each in self._blocks if each[2] is not None},
             "gaps": {
                 (sensor, round, "no_reading") for sensor, round, value, _ in self._blocks if value is None
@@ -146,7 +144,7 @@ class Expected:
                     yield sign, rounds, sensor
 
     def _exceedances(self):
-        """The first and the last round, the widest limit, the members, and the peak's sensor and value."""
+        """The first and the last round, the widest limit, the members, and the peak's value."""
         for sign, narrow in (1, "high"), (-1, "low"):
             groups = []
             for _, rounds, sensor in sorted(each for each in self._passings if each[0] == sign):

@@ -44,10 +44,14 @@ class Served:
         active = [each for each in self._results.alarms() if each.kind in ABOUT_READINGS and not each.cleared]
         return {
             "alarms": _once(
-                (each.kind, sensor, None if each.kind == "limit" else self._round(each.raised))
-                for each in active
-                for sensor in self._own(each.sensors.names)
+                (each.kind, sensor) for each in active for sensor in self._own(each.sensors.names)
             ),
+            "alarms' times": {
+                (each.kind, sensor, self._round(each.raised))
+                for each in active
+                if each.kind != "limit"
+                for sensor in self._own(each.sensors.names)
+            },
             "pages": {
                 subject
                 for kind, names, *_ in rises
@@ -78,9 +82,11 @@ class Served:
         )
         last_block = {"end": self._time(truth.rounds - truth.block_rounds - 1)}
         medians, gaps = (results.archive(truth.sensors, form=form, **last_block) for form in ("long", "gaps"))
+        followed = Counter(each["time"] for each in self._telling.followed)
         reports = {period: self._report(period) for period in periods}
         return {
             "values": _once((sensor, round, value + shift(round)) for sensor, round, value in values),
+            "values served twice": {(self._round(time),) for time, count in followed.items() if count > 1},
             "medians": _once((sensor, self._round(time), *rest) for sensor, time, *rest in medians.rows()),
             "gaps": _once((sensor, self._round(time), reason) for sensor, time, reason in gaps.rows()),
             "exceedances": _once(map(self._exceedance, results.exceedances())),
@@ -91,6 +97,10 @@ class Served:
                 if case.about_readings
                 for rise in case.rises
                 for subject in self._subjects(rise.kind, rise.sensors.names)
+            },
+            "report's availability": {
+                (period, round(facts.sides[-1].service.whole.available, 3))
+                for period, facts in reports.items()
             },
             "report's exceedances": {(period, len(facts.exceedances)) for period, facts in reports.items()},
         }

@@ -5,15 +5,18 @@ import time
 from contextlib import ExitStack, closing
 
 from msgspec import structs
+from typer.testing import CliRunner
 
 from harness.archives import save_medians
 from harness.feeds import Bench
 from harness.web.fake import Cluster
-from harness.web.helpers import answered
+from harness.web.helpers import http
 from harness.web.receiver import receiving
 from oddspan.archive.notes import medians_id
+from oddspan.cli.main import app
 from oddspan.log.revisions import notes_of
 
+PATIENCE_S = 60
 LOOK_S = 0.02
 """The station's tick, as long as a stage stands."""
 
@@ -42,8 +45,9 @@ class Stage(ExitStack):
         )
         self.url, self._station_folder = self.log.urls[0], self.log.options[0].folder
         self.log.backends[0].clock_error_s = lambda: time.time() - self.bench.now_s - 0.5
+        self.log.backends[0].revise = self._revise_on_request
         self.log.start(0)
-        self._handed, self._backup_folder = 0, folder / "backup"
+        self._handed, self._feed_folder, self._backup_folder = 0, folder / "feed", folder / "backup"
         self._tell_revisions()
 
     def _tell_revisions(self):
@@ -59,6 +63,9 @@ class Stage(ExitStack):
             for note_id, body in notes_of(revision):
                 log.save_note(body, note_id)
         self._tell_revisions()
+
+    async def _revise_on_request(self, files, base, comment, operator, bar, saved_ms):
+        self.revise(files, saved_ms)
 
     def feed(self, seconds=0, medians_first=False):
         """The feed does all that it can, now and after so long, and the log saves that.
@@ -91,6 +98,14 @@ class Stage(ExitStack):
             save_medians(self.log, [x for x in due if not self.log.backends[0].note(medians_id(x))])
             receipts = [each.digest for each in due]
 
+    def get(self, route, **query):
+        """It waits out the 503 of a station that is still reading its log."""
+        given_up_s = time.monotonic() + PATIENCE_S
+        while (answer := http.get(f"{self.url}/api/{route}", params=query)).status_code == 503:
+            assert time.monotonic() < given_up_s, f"/api/{route} keeps answering {answer.text}"
+            time.sleep(LOOK_S)
+        return answer.raise_for_status().json()
+
     def settle(self, is_done=lambda: True, looks=3):
         """Until the station adds nothing more to the log, or has not been done for so many idle `looks`.
 
@@ -99,8 +114,8 @@ class Stage(ExitStack):
         idle, tip = 0, None
         while idle < looks and not (idle >= 3 and is_done()):
             time.sleep(LOOK_S)
-            answered(f"{self.url}/api/archive", since="2100-01-01")
-            answered(f"{self.url}/api/alarms", limit=1)
+            self.get("archive", since="2100-01-01")
+            self.get("alarms", limit=1)
             idle, tip = idle + 1 if tip == self.log.tip else 0, self.log.tip
 
     def restart_station(self, keeps_caches=True):
@@ -135,7 +150,10 @@ class Stage(ExitStack):
         self._backup_folder.rename(self._station_folder)
         log.start(0)
 
-    def recover(self, discard, keep_newer):
-        for each in self.bench.recover(discard, keep_newer):
-            self.revise(each.files, each.saved_ms)
-        self._tell_revisions()
+    def recover(self, *options):
+        """With the real command."""
+        bench = self.bench
+        bench.run()
+        arguments = "recover-revisions", str(self._feed_folder), "--to", self.url, "--yes", *options
+        done = CliRunner().invoke(app, arguments, catch_exceptions=False)
+        assert done.exit_code == 0, done.output

@@ -10,15 +10,15 @@ from harness import side_trials
 from harness.feeds import append
 from harness.tellings.layout import ADDED, DATED_S, LATE_S, MESH_ROUND_S, RETIRED, Layout, headings, iso
 from harness.tellings.stage import Stage
-from harness.tellings.truth import DAY_S, dice_for
-from harness.tellings.ways import MESHES, Script
-from harness.web.helpers import answered, http
+from harness.tellings.truth import DAY_S, HANGERS, dice_for
+from harness.tellings.ways import MESHES, RESTORES, Script
+from harness.web.helpers import http
 
 
 class Telling:
     def __init__(self, truth, ways, folder):
         self.truth, self.ways, self._folder = truth, frozenset(ways), folder
-        self._script, self._dice = Script(truth, ways), dice_for(truth.seed, "telling")
+        self.script, self._dice = Script(truth, ways), dice_for(truth.seed, "telling")
         mesh = next((each for each in MESHES if each in ways), None)
         self._layouts = [(0, Layout(mesh, "tower" if "topic" in ways else None))]
         """Each with the time from which it is in force."""
@@ -27,6 +27,8 @@ class Telling:
         self._is_restored = False
         """And not yet recovered."""
         self._published, self._retired, self._moves_topic = [], set(), False
+        self.followed = []
+        """One sensor's values, as they were served meanwhile."""
         (folder / "loggers").mkdir()
         self.stage = Stage(self.layout.write(truth, folder / "site"), folder, truth.time_s(0))
 
@@ -39,7 +41,7 @@ class Telling:
         return next(layout.zero_shift for since_s, layout in reversed(self._layouts) if since_s <= time_s)
 
     def play(self, rounds):
-        truth, script, stage = self.truth, self._script, self.stage
+        truth, script, stage = self.truth, self.script, self.stage
         for self._round in rounds:
             round, time_s = self._round, truth.time_s(self._round)
             stage.bench.now_s = time_s - truth.round_s // 4
@@ -56,6 +58,13 @@ class Telling:
                 stage.feed(LATE_S + 5, medians_first=round - 1 in script.feed_down)
                 if is_morning and round >= truth.first and "drift" in truth.traits:
                     stage.settle()
+                if round >= truth.first and self._dice.random() < 0.1:
+                    self._follow_values()
+
+    def _follow_values(self):
+        """As a client does that asks for the rounds after the last that it has."""
+        after = self.followed[-1]["round"] if self.followed else -1
+        self.followed += self.stage.get("sensor/values", name=HANGERS[0], after=after)
 
     def _deliver(self, records):
         for logger, round in records:
@@ -88,14 +97,15 @@ class Telling:
         tick = log.tip.rounds
         values[0] += 200 * (tick % 50 > 40)
         is_dated = self.layout.mesh == "dated_mesh"
-        time_s = DATED_S + MESH_ROUND_S * tick if is_dated else self.stage.bench.now_s
+        live_s = self.stage.bench.now_s - 2 * self.truth.round_s // 3  # The next is nearer to the fed round.
+        time_s = DATED_S + MESH_ROUND_S * tick if is_dated else live_s
         log.save(structs.replace(side_trials.verdict(log.site, False, tick, values), time_ms=1000 * time_s))
 
     def visit(self, round):
         """The operator resets what is over, and acknowledges the rest."""
         url, resets_drift = self.stage.url, self.truth.resets_drift[round]
         for action in "reset", "acknowledge":
-            listed = answered(f"{url}/api/alarms", limit=1000)
+            listed = self.stage.get("alarms", limit=1000)
             if action == "reset":
                 chosen = [
                     x for x in listed["alarms"] if x["resettable"] and (resets_drift or x["kind"] != "drift")
@@ -127,7 +137,7 @@ class Telling:
         self._revise(unit="µm/m")
 
     def _recalibrate(self):
-        self._revise(zero_shift=self._dice.choice([-1, 1]))
+        self._revise(zero_shift=dice_for(self.truth.seed, "zeros").choice([-1, 1]))
 
     def _change_top(self):
         self._revise(top=self.layout.top + 1)
@@ -173,6 +183,7 @@ class Telling:
 
     def _restore(self):
         self.stage.restore()
+        self.followed.clear()
         self._is_restored = True
 
     def _recover(self):
@@ -181,5 +192,7 @@ class Telling:
         if lost and self.ways & {"keep_newer", "no_keep_newer"}:
             self._revise(top=9)
         newer = self._layouts[len(kept) :] if "keep_newer" in self.ways else []
-        self.stage.recover("discard" in self.ways, "keep_newer" in self.ways)
+        self.stage.recover(
+            *(f"--{way.replace('_', '-')}" for way in self.ways & RESTORES.keys() - {"restore"})
+        )
         self._layouts = kept if "discard" in self.ways else [*kept, *lost, *newer]

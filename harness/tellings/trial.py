@@ -4,14 +4,14 @@ This extends `side_trials.py` from the alarms to all that a station serves. Only
 """
 
 import traceback
-from contextlib import nullcontext
+from contextlib import closing
 from functools import lru_cache
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import NamedTuple
 from unittest.mock import patch
 
-from harness.tellings.bounds import small_bounds
+from harness.tellings.bounds import bounds_for
 from harness.tellings.expected import Expected
 from harness.tellings.served import Served
 from harness.tellings.stage import LOOK_S
@@ -22,6 +22,7 @@ from oddspan.api.watch import StatusWatch
 
 PATIENT_LOOKS = 100
 SHOWN_ROWS = 4
+AVAILABILITY = "report's availability"
 
 
 class Case(NamedTuple):
@@ -52,27 +53,32 @@ class Difference(NamedTuple):
         return f"told {told}, the {self.figure} {self.detail}"
 
 
-def may_differ(figure, row, ways, wanted):
-    """Whether the manual lets that row be lacking or extra. `wanted` has the figures of the same moment."""
-    if ways & LATE.keys() and figure in ("absences", "rises"):
-        return True  # docs/feed.md: a sensor whose records are late is unreached, and a page waits for them.
-    if (
-        ways & RESTORES.keys() and row not in wanted[figure]
-    ):  # docs/runbook.md: lasting alarms rise once more.
-        return figure == "rises" or (figure == "pages" and row in {each[:2] for each in wanted["alarms"]})
-    return False
+def may_differ(figure, row, telling, served, wanted):
+    """Whether the manual lets that row be lacking or extra. The figures are those of one moment."""
+    ways = telling.ways
+    if figure == AVAILABILITY:  # A report says that it does not count the time before the log's first round.
+        return row[0].start < telling.script.first_timely
+    if ways & LATE.keys():
+        if figure in ("absences", "rises"):  # Such a sensor is unreached, and its pages wait for its records.
+            return True
+        if figure == "alarms' times":  # Later records may have raised the alarm before the first ones came.
+            true, shown = ({x[:2]: x[2] for x in each[figure]}.get(row[:2]) for each in (wanted, served))
+            return None not in (true, shown) and shown > true
+        if figure in ("medians", "gaps") and "small_spool" in ways:  # A block's first readings may be gone.
+            return row[:2] in {each[:2] for each in served["gaps"]}
+    return figure == "rises" and bool(ways & RESTORES.keys()) and row not in wanted[figure]
 
 
-def _differences(ways, when, served, wanted):
+def _differences(telling, when, served, wanted):
     for figure, rows in wanted.items():
-        wrong = {row for row in served[figure] ^ rows if not may_differ(figure, row, ways, wanted)}
+        wrong = {row for row in served[figure] ^ rows if not may_differ(figure, row, telling, served, wanted)}
         parts = [
             f"{verb} {len(own)}: {', '.join(map(str, sorted(own, key=str)[:SHOWN_ROWS]))}"
             for verb, own in (("lack", wrong & rows), ("wrongly have", wrong - rows))
             if own
         ]
         if parts:
-            yield Difference(ways, figure, f"{when} {'; and '.join(parts)}")
+            yield Difference(telling.ways, figure, f"{when} {'; and '.join(parts)}")
 
 
 def _periods(truth, ways):
@@ -87,14 +93,14 @@ def _periods(truth, ways):
 def _tell(truth, ways, plain, folder):
     """The plain telling fills `plain` with the figures that only the product can give."""
     telling, expected = Telling(truth, ways, folder), Expected(truth)
-    with telling.stage as stage:
+    with closing(telling.stage) as stage:
         served, played = Served(telling), 0
         for chapter in truth.chapters:
             telling.play(range(played, played := chapter.stop))
-            wanted = plain.get(chapter, {}) | expected.at_visit(chapter)
+            wanted = plain.get(chapter, {}) | expected.at_visit(chapter, telling.script.restored in chapter)
 
             def wrong(wanted=wanted, when=f"before round {played}"):
-                return [*_differences(ways, when, served.at_visit(), wanted)]
+                return [*_differences(telling, when, served.at_visit(), wanted)]
 
             stage.settle(lambda: not wrong(), PATIENT_LOOKS)
             if found := wrong():
@@ -103,13 +109,13 @@ def _tell(truth, ways, plain, folder):
             served.end_visit()
             if played < truth.rounds:
                 telling.visit(played)
-        periods = _periods(truth, ways)
-        return [*_differences(ways, "at the end", served.at_end(periods), expected.at_end(periods))]
+        figures = served.at_end(periods := _periods(truth, ways))
+        own = {row for row in plain.setdefault(AVAILABILITY, figures[AVAILABILITY]) if row[0] in periods}
+        return [*_differences(telling, "at the end", figures, expected.at_end(periods) | {AVAILABILITY: own})]
 
 
 def _told(truth, ways, plain):
-    bounds = small_bounds() if "small_bounds" in ways else nullcontext()
-    with TemporaryDirectory() as folder, patch.object(StatusWatch, "TICK_S", LOOK_S), bounds:
+    with TemporaryDirectory() as folder, patch.object(StatusWatch, "TICK_S", LOOK_S), bounds_for(ways):
         try:
             return _tell(truth, ways, plain, Path(folder))
         except Exception:

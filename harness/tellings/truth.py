@@ -78,6 +78,13 @@ class Truth:
         start = dice.randrange(chapter.start + 2, chapter.stop - calm - length)
         return range(start, start + length)
 
+    def spell_amid_events(self, dice, *lengths, calm=CALM_ROUNDS):
+        """Where it can, it lies between two of a sensor's unsound readings, which a rule must bridge."""
+        chapter, values = dice.choice(self.chapters), self.values[dice.choice(4 * CABLES + HANGERS)]
+        unsound = [round for round in chapter[:-calm] if abs(values[round]) > THRESHOLD]
+        first, last = sorted(dice.sample(unsound, 2)) if unsound[1:] and dice.random() < 0.8 else (0, 0)
+        return range(first + 1, last) or self.spell(dice, *lengths, calm=calm)
+
     def _noise(self, name):
         return np.array(dice_for(self.seed, name).choices(range(-2, 3), k=self.rounds), float)
 
@@ -118,9 +125,9 @@ class Truth:
     def _add_outages(self, dice):
         logger = dice.choice(["pier", "tower"])
         for _ in range(dice.randint(1, 2)):
-            self.is_on[logger][self.spell(dice, 2, 9, 30)] = False
+            self.is_on[logger][self.spell_amid_events(dice, 2, 9, 30)] = False
         for sensor in dice.choice(HANGERS), dice.choice(CABLES):
-            self.values[sensor][self.spell(dice, 2, 9, 30)] = np.nan
+            self.values[sensor][self.spell_amid_events(dice, 2, 9, 30)] = np.nan
 
     def _add_blackout(self, dice):
         spell = self.spell(dice, 9, 30, 50)

@@ -39,6 +39,7 @@ WAYS = {
     **RESTORES,
     **REVISIONS,
     "small_bounds": "each bound of the code is so small that this site passes it",
+    "small_spool": "the feed keeps the readings of only a few rounds, so this goes with no restore",
 }
 CATCH_UP_ROUNDS = 10
 """Every telling is plain for so long before a visit, so that the operator finds the same at each."""
@@ -47,9 +48,10 @@ STEP_SHARE = 0.2
 
 
 def drawn_ways(dice):
-    """At most one mesh and one restore."""
-    single = [each for each in WAYS if each not in MESHES | RESTORES and dice.random() < 0.25]
-    return {*single, *(dice.choice([*group]) for group in (MESHES, RESTORES) if dice.random() < 0.5)}
+    """Those of a group exclude each other."""
+    groups = [*MESHES], [*RESTORES, "small_spool"]
+    single = [way for way in WAYS if not any(way in each for each in groups) and dice.random() < 0.25]
+    return {*single, *(dice.choice(each) for each in groups if dice.random() < 0.6)}
 
 
 class Script:
@@ -60,7 +62,7 @@ class Script:
         self.happenings = defaultdict(list)
         """The names of a `Telling`'s methods."""
         self.feed_down, self.mesh_rounds = set(), range(truth.first, truth.rounds)
-        self._steps = set()
+        self._steps, self.first_timely, self.restored = set(), 0, None
         self._comes = {
             (logger, round): [round]
             for round in range(truth.rounds)
@@ -83,6 +85,9 @@ class Script:
     def _spell(self, dice, *lengths):
         return self._truth.spell(dice, *lengths, calm=CATCH_UP_ROUNDS)
 
+    def _visit_after(self, spell):
+        return min(each for each in self._truth.visits if each > spell.start)
+
     def _delay(self, loggers, rounds, until):
         for record in ((logger, round) for round in rounds for logger in loggers):
             if record in self._comes:
@@ -97,12 +102,12 @@ class Script:
         truth, happenings = self._truth, self.happenings
         opening = range(dice.randrange(truth.first + 2, truth.visits[0] - 2 * CATCH_UP_ROUNDS))
         if way == "late":
-            for _ in range(dice.randint(1, 3)):
-                spell, loggers = (
-                    self._spell(dice, 3, 12, 40, 150),
-                    dice.choice([["pier"], ["tower"], truth.loggers]),
-                )
-                self._delay(loggers, spell[: dice.choice([None, -2])], lambda _, end=spell.stop: [end])
+            for _ in range(dice.randint(1, 4)):
+                spell = truth.spell_amid_events(dice, 3, 12, 40, 150, calm=CATCH_UP_ROUNDS)
+                comes = min(spell.stop + dice.choice([0, 2, 8]), self._visit_after(spell) - CATCH_UP_ROUNDS)
+                loggers = dice.choice([["pier"], ["tower"], truth.loggers])
+                self._delay(loggers, spell, lambda _, comes=comes: [comes])
+                self._steps.add(spell.stop)
         elif way == "shuffled":
             spell = self._spell(dice, 20, 60, 150)
 
@@ -115,6 +120,7 @@ class Script:
         elif way == "from_before":
             self._delay(truth.loggers, opening, lambda _: [opening.stop + CATCH_UP_ROUNDS])
             self._steps.add(opening.stop)
+            self.first_timely = opening.stop + CATCH_UP_ROUNDS
         elif way == "backlog":
             self.feed_down = {*self._spell(dice, 12, 40, 300), *(opening if dice.random() < 0.5 else ())}
         elif way == "dying_mesh":
@@ -131,6 +137,7 @@ class Script:
                 happenings[spell.start + dice.randrange(len(spell) // 2)].append("change_top")
             happenings[spell.stop - dice.randint(1, 5)].append("restore")
             happenings[spell.stop].append("recover")
+            self.restored = spell.stop
         elif way == "add":
             happenings[wired := self._block_start(dice)].append("wire")
             happenings[wired + truth.block_rounds].append("add")
