@@ -71,6 +71,8 @@ class Overloads:
         self.slow = draw.sample(range(self.sensors), draw.choice([0, 0, 3]) * slow)
         self.site = limited_site(folder, self.sensors, self.off_rounds, self.slow)
         self.told = []
+        self.lost = []
+        """Stretches of rounds whose late verdicts never come."""
         self._watched = set(range(0, self.sensors, random.Random(-seed).choice([1, 3, self.sensors])))
 
     def play(self, log):
@@ -97,7 +99,7 @@ class Overloads:
             for row in [readings[number], readings[number] + 25 * draw.random()][
                 : draw.choice([1] * 9 + [2])
             ]:
-                if lagging:
+                if lagging and not any(number in each for each in self.lost):
                     decision, values = self._judged(log, number, row.round(), gone)
                     told = Told(_LATE, time_ms(slot), limits, values, _saved(decision))
                     waiting.append((structs.replace(decision, **when), told))
@@ -143,7 +145,7 @@ class Overloads:
         lengths = {}
         for at, each in enumerate(rounds):
             steps = np.diff([other.time_ms for other in rounds[max(0, at - 3) : at + 1]])
-            lengths[each.round] = int(min(steps)) if at else ROUND_MS
+            lengths[each.round] = int(min(steps)) if at >= 3 else ROUND_MS
         found = []
         for channel, name in enumerate(CHANNELS):
             for sign, names in (1, ("high", "high_high")), (-1, ("low", "low_low")):
@@ -151,7 +153,7 @@ class Overloads:
                     overrun
                     for limit in names
                     for sensor in range(channel, self.sensors, 2)
-                    for overrun in self._overruns(sensor, limit, sign, rounds, lengths)
+                    for overrun in self._overruns(sensor, limit, sign, lengths)
                 ]
                 groups, reach_ms = [], -math.inf
                 for overrun in sorted(overruns, key=lambda overrun: overrun[2][0].time_ms):
@@ -163,19 +165,20 @@ class Overloads:
                 found += (_described(name, sign, names, group) for group in groups)
         return sorted(found, key=str)
 
-    def _overruns(self, sensor, limit, sign, rounds, lengths):
+    def _overruns(self, sensor, limit, sign, lengths):
         def is_beyond(told):
             return sensor in told.values and sign * told.values[sensor] > sign * told.limits[limit]
 
-        read = [each for each in rounds if sensor in each.values]
-        lasts_until = {a.round: b.time_ms for a, b in pairwise(read) if is_beyond(b)}
+        read_ms = sorted({each.time_ms for each in self.told if sensor in each.values})
+        beyond_ms = {each.time_ms for each in self.told if is_beyond(each)}
+        lasts_until = {a: b for a, b in pairwise(read_ms) if b in beyond_ms}
         overruns, reach_ms = [], -math.inf
         for told in sorted(filter(is_beyond, self.told), key=lambda each: (each.time_ms, each.round)):
             overruns += [(sensor, limit, [])] * (told.time_ms > reach_ms)
             overruns[-1][2].append(told)
             due_ms = max(lengths.get(told.round, ROUND_MS), SLOW_PACE * ROUND_MS * (sensor in self.slow))
             pause_ms = (self.off_rounds + 0.5) * due_ms
-            reach_ms = max(reach_ms, told.time_ms + pause_ms, lasts_until.get(told.round, 0))
+            reach_ms = max(reach_ms, told.time_ms + pause_ms, lasts_until.get(told.time_ms, 0))
         return overruns
 
 
@@ -192,11 +195,11 @@ def _described(channel, sign, limits, overruns):
     widest = max((limit for _, limit, _ in overruns), key=limits.index)
     peaks = [
         (-sign * told.values[sensor], told.time_ms, sensor)
-        for sensor, limit, own in overruns
+        for sensor, _, own in overruns
         for told in own
-        if limit == widest and is_listed(sensor, told)
-        if limit == limits[1] or sign * told.values[sensor] <= sign * told.limits[limits[1]]
+        if is_listed(sensor, told)
     ]
+    widest_ms = [told.time_ms for _, limit, own in overruns for told in own if limit == widest]
     inward, peak_ms, sensor = min(peaks, default=(None,) * 3)
     first_ms, round = min((own[0].time_ms, own[0].round) for *_, own in overruns)
     return (
@@ -207,6 +210,8 @@ def _described(channel, sign, limits, overruns):
         widest,
         [f"S{each}" for each in sorted({sensor for sensor, *_ in overruns})],
         (f"S{sensor}", -sign * inward, _iso(peak_ms)) if peaks else None,
+        _iso(min(widest_ms)),
+        _iso(max(widest_ms)),
     )
 
 
@@ -217,7 +222,17 @@ def _iso(ms):
 def summary(exceedances):
     """Of the product's."""
     found = [
-        (e.time, e.round, e.last_time, e.channel, e.limit, e.members, e.peak and tuple(vars(e.peak).values()))
+        (
+            e.time,
+            e.round,
+            e.last_time,
+            e.channel,
+            e.limit,
+            e.members,
+            e.peak and tuple(vars(e.peak).values()),
+            e.limit_time,
+            e.limit_last_time,
+        )
         for e in exceedances
     ]
     return sorted(found, key=str)

@@ -18,10 +18,10 @@ class Peak:
 class Exceedance:
     """So many `sensors` of a channel passed its upper limits together, or its lower ones.
 
-    They read beyond them from `time` to `last_time`, and `limit` is the widest that they passed. `round` is
-    that of the first reading, or null if only a late verdict has it. `members` names them in the order of
-    their numbers. `peak` is null if no verdict has saved a value of theirs. `settings` are the channel's
-    at the peak, or else at the beginning.
+    They read beyond them from `time` to `last_time`. `limit` is the widest that they passed anew, and they
+    read beyond that from `limit_time` to `limit_last_time`. `round` is that of the first reading, or null if
+    only a late verdict has it. `members` names them in the order of their numbers. `peak` is null if no
+    verdict has saved a value of theirs. `settings` are the channel's at the peak, or else at the beginning.
     """
 
     time: str
@@ -33,3 +33,5 @@ class Exceedance:
     members: list[str]
     peak: Peak | None
     settings: ChannelInfo
+    limit_time: str | None = None
+    limit_last_time: str | None = None

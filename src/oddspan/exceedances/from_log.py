@@ -1,6 +1,6 @@
 """Files a log's rounds and late verdicts in a register, a batch at a time."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from fractions import Fraction
 from functools import cache, lru_cache, partial
 from typing import Final
@@ -8,26 +8,16 @@ from typing import Final
 import numpy as np
 from msgspec import structs
 
+from oddspan.alarms.chronology import Covered
 from oddspan.alarms.reading import ReadableLog, first_notes, first_rounds
 from oddspan.api.exceedances import Exceedance
 from oddspan.api.times import Times
 from oddspan.api.views import Views
-from oddspan.exceedances.register import Register, packed, unpacked
-from oddspan.exceedances.rule import (
-    ALL,
-    NO_ROUND,
-    RECENT_ROUNDS,
-    Burst,
-    LimitVerdict,
-    Overrun,
-    OverrunFinder,
-    Pacing,
-    Passing,
-    bits_of,
-)
+from oddspan.exceedances.register import Register
+from oddspan.exceedances.rule import NO_ROUND, RECENT_STEPS, Burst, LimitVerdict, Pacing, Passing, bits_of
 from oddspan.exceedances.shown import shown
-from oddspan.log.decision import Decision, count_of, has_breaches, ranges, time_of
-from oddspan.log.late import encoded_verdict, is_verdict, verdict_of
+from oddspan.log.decision import Decision, count_of
+from oddspan.log.late import is_verdict, verdict_of
 from oddspan.log.values import value_columns
 from oddspan.site.due import slow_stretches
 from oddspan.site.history import History
@@ -51,27 +41,21 @@ class LogExceedances:
         if (read.rounds, read.notes) == (rounds, notes):
             return True
         wanted = range(read.rounds, rounds), range(read.notes, notes)
-        if not any(channel.limits for site in sites for channel in site.channels):
-            wanted = wanted[0][-RECENT_ROUNDS:], wanted[1][-1:]
-        finder = OverrunFinder(read.times_ms, [unpacked(each, Overrun) for each in read.held])
-        overruns = list[Overrun]()
+        limited = [any(channel.limits for channel in site.channels) for site in sites]
+        if not any(limited):
+            wanted = wanted[0][-RECENT_STEPS - 1 :], wanted[1][-1:]
+        verdicts = list[LimitVerdict]()
         for entry in first_rounds(self._log, wanted[0]):
-            if finder.held or has_breaches(entry.body):
-                decision = Decision.decode(entry.body, explained=False)
-                site = sites[decision.revision].side()
-                overruns += finder.take_round(
-                    self._limit_verdict(decision, site, entry.round), self._pacing(site)
-                )
-            else:
-                finder.pass_over(self._times.ms(entry.round, time_of(entry.body)))
-            read = structs.replace(read, rounds=entry.round + 1, round_digest=entry.digest)
+            verdict = Decision.decode(entry.body, explained=False)
+            steps = read.steps.then(self._times.ms(entry.round, verdict.time_ms), verdict.tick)
+            verdicts.append(self._limit_verdict(verdict, sites, entry.round, steps.shortest_ms))
+            read = structs.replace(read, rounds=entry.round + 1, round_digest=entry.digest, steps=steps)
         for note in first_notes(self._log, wanted[1]):
-            if is_verdict(note) and has_breaches(encoded_verdict(note)):
-                site = sites[(verdict := verdict_of(note)).revision].side(verdict.fed)
-                overruns += finder.take_late(self._limit_verdict(verdict, site, NO_ROUND), self._pacing(site))
+            if is_verdict(note):
+                verdicts.append(self._limit_verdict(verdict_of(note), sites, NO_ROUND))
             read = structs.replace(read, notes=note.number + 1, note_digest=note.digest)
-        held = list(map(packed, finder.held))
-        register.file(overruns, structs.replace(read, times_ms=finder.times_ms, held=held))
+        # Those from before the first limit count nowhere, as a station passes over them until it has one.
+        register.file((each for each in verdicts if any(limited[: each.revision + 1])), read)
         return (read.rounds, read.notes) == (rounds, notes)
 
     def shown(self, burst: Burst, most_members: int | None = None) -> Exceedance:
@@ -88,11 +72,13 @@ class LogExceedances:
         digests = (b"".join(each.digest for each in last) for last in (last_round, last_note))
         return [*digests] == [read.round_digest, read.note_digest]
 
-    def _limit_verdict(self, verdict: Decision, site: Site, round: int) -> LimitVerdict:
-        is_exact = verdict.status in ("complete", "partial")
-        unread = bits_of(ranges((), [*verdict.unreached, *verdict.no_reading])) if is_exact else ALL
+    def _limit_verdict(
+        self, verdict: Decision, sites: Sequence[Site], round: int, step_ms: int = 0
+    ) -> LimitVerdict:
+        site = sites[verdict.revision].side(verdict.fed)
+        passings, read = list(_passings(verdict, site)), bits_of(Covered.by(verdict, site).read)
         time_ms = self._times.ms(verdict.round, verdict.time_ms)
-        return LimitVerdict(time_ms, round, verdict.revision, list(_passings(verdict, site)), unread)
+        return LimitVerdict(time_ms, round, verdict.revision, passings, read, self._pacing(site), step_ms)
 
 
 def _passings(verdict: Decision, site: Site) -> Iterator[Passing]:

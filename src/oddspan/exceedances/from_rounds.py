@@ -10,7 +10,7 @@ from oddspan.api.exceedances import Exceedance
 from oddspan.api.intervals import seconds
 from oddspan.api.models import Layout, Overview, Revision, Round
 from oddspan.exceedances.register import ReadSoFar, Register
-from oddspan.exceedances.rule import ALL, NO_ROUND, LimitVerdict, OverrunFinder, Pacing, Passing, bits_of
+from oddspan.exceedances.rule import ALL, NO_ROUND, LimitVerdict, Pacing, Passing, RoundSteps, bits_of
 from oddspan.exceedances.shown import shown
 from oddspan.log.decision import ranges
 from oddspan.settings.schema import AlarmSettings
@@ -34,12 +34,13 @@ def exceedances_of(
     numbers = defaultdict(count(max(known.values(), default=-1) + 1).__next__, known)
     units = [{channel.name: channel.unit for channel in each.channels} for each in revisions]
     pace = AlarmSettings().off_rounds, site.round_seconds, site.interval_seconds or site.round_seconds
-    pacings, finder = [Pacing.of(*pace, each.slow) for each in revisions], OverrunFinder()
+    pacings, steps = [Pacing.of(*pace, each.slow) for each in revisions], RoundSteps()
 
     def bits(names: Iterable[str]) -> int:
         return bits_of(ranges(numbers[name] for name in names))
 
     def limit_verdict(verdict: Round, round: int) -> LimitVerdict:
+        nonlocal steps
         passings = [
             Passing(
                 name,
@@ -53,17 +54,21 @@ def exceedances_of(
         ]
         is_exact = verdict.status in ("complete", "partial")
         unread = bits([*verdict.unreached, *verdict.no_reading]) if is_exact else ALL
+        read = ~unread & (1 << max(numbers.values(), default=-1) + 1) - 1
+        time_ms, step_ms = int(1000 * seconds(verdict.time) + 0.5), 0
+        if round != NO_ROUND:
+            steps = steps.then(time_ms, round if verdict.tick < 0 else verdict.tick)
+            step_ms = steps.shortest_ms
         return LimitVerdict(
-            int(1000 * seconds(verdict.time) + 0.5), round, verdict.revision, passings, unread
+            time_ms, round, verdict.revision, passings, read, pacings[verdict.revision], step_ms
         )
 
     found = chain(
-        (finder.take_round(limit_verdict(each, each.round), pacings[each.revision]) for each in rounds),
-        (finder.take_late(limit_verdict(each, NO_ROUND), pacings[each.revision]) for each in late),
+        (limit_verdict(each, each.round) for each in rounds), (limit_verdict(each, NO_ROUND) for each in late)
     )
     with closing(Register.in_memory()) as register:
         while batch := list(islice(found, _BATCH)):
-            register.file(chain.from_iterable(batch), ReadSoFar())
+            register.file(batch, ReadSoFar())
         names = {number: name for name, number in numbers.items()}
         for burst in register.found():
             yield shown(burst, names.__getitem__, lambda revision: revisions[revision].channels)

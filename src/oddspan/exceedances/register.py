@@ -9,28 +9,32 @@ import zlib
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from contextlib import closing, suppress
-from itertools import takewhile
+from itertools import groupby, takewhile
 from pathlib import Path
-from typing import Final, TypeVar
+from typing import Final
 
 import msgspec
 from msgspec import Struct, msgpack, structs
 
 from oddspan.api.periods import NEVER_MS
-from oddspan.exceedances.rule import Burst, Overrun, Side, bursts, merged
+from oddspan.exceedances import read_times
+from oddspan.exceedances.packing import packed, unpacked, unzipped
+from oddspan.exceedances.read_times import HOUR_MS, ReadTimes
+from oddspan.exceedances.rule import Beginning, Burst, LimitVerdict, Overrun, RoundSteps, bursts, merged
 from oddspan.log.database import connect, copied
-
-S = TypeVar("S", bound=Overrun)
 
 FILE: Final = "exceedances.sqlite"
 FAULTS: Final = sqlite3.Error, zlib.error, msgspec.DecodeError, UnicodeDecodeError
 """What a file that is damaged, or cannot be written, raises."""
-_VERSION: Final = 2
+_VERSION: Final = 3
 _SCHEMA: Final = f"""
 BEGIN;
-CREATE TABLE overruns (side BLOB, first_ms INTEGER, until_ms INTEGER, body BLOB);
-CREATE INDEX overruns_by_end ON overruns (side, until_ms, first_ms);
-CREATE INDEX overruns_by_beginning ON overruns (side, first_ms);
+{read_times.SCHEMA}
+CREATE TABLE overruns (root_ms INTEGER, first_ms INTEGER, last_ms INTEGER, until_ms INTEGER, body BLOB);
+CREATE INDEX overruns_by_root ON overruns (root_ms);
+CREATE INDEX overruns_by_beginning ON overruns (first_ms);
+CREATE INDEX overruns_by_last ON overruns (last_ms);
+CREATE INDEX overruns_by_end ON overruns (until_ms, first_ms);
 CREATE TABLE bursts (side BLOB, first_ms INTEGER, until_ms INTEGER, last_ms INTEGER, body BLOB);
 CREATE INDEX bursts_by_end ON bursts (side, until_ms, first_ms);
 CREATE INDEX bursts_by_beginning ON bursts (first_ms, side, last_ms);
@@ -41,21 +45,20 @@ COMMIT;
 
 
 class ReadSoFar(Struct, frozen=True):
-    """How many rounds and notes are filed, the digests of the last, and what the finder remembers."""
+    """How many rounds and notes are filed, and the digests of the last."""
 
     rounds: int = 0
     round_digest: bytes = b""
     notes: int = 0
     note_digest: bytes = b""
-    times_ms: list[int] = []
-    held: list[bytes] = []
+    steps: RoundSteps = RoundSteps()
 
 
 class Register:
     """For one thread at a time."""
 
     def __init__(self, db: sqlite3.Connection) -> None:
-        self._db = db
+        self._db, self._read_times = db, ReadTimes(db)
         try:
             if not db.execute("SELECT 1 FROM sqlite_master").fetchall():
                 db.executescript(_SCHEMA)
@@ -63,7 +66,7 @@ class Register:
             if [*checks] != [(_VERSION,), ("ok",)]:
                 raise sqlite3.DatabaseError("it is damaged, or of another release")
             row = db.execute("SELECT body FROM bookmark").fetchone()
-            self.read = msgpack.decode(_unzipped(row[0]), type=ReadSoFar) if row else ReadSoFar()
+            self.read = msgpack.decode(unzipped(row[0]), type=ReadSoFar) if row else ReadSoFar()
         except BaseException:
             db.close()
             raise
@@ -86,19 +89,16 @@ class Register:
         self._db.close()
 
     def clear(self) -> None:
-        self._db.executescript(
-            "BEGIN; DELETE FROM overruns; DELETE FROM bursts; DELETE FROM bookmark; COMMIT"
-        )
+        tables = "read_times", "overruns", "bursts", "bookmark"
+        self._db.executescript(f"BEGIN; {''.join(f'DELETE FROM {each}; ' for each in tables)}COMMIT")
         self.read = ReadSoFar()
 
-    def file(self, overruns: Iterable[Overrun], read: ReadSoFar) -> None:
-        by_side: dict[Side, list[Overrun]] = defaultdict(list)
-        for each in overruns:
-            by_side[each.side].append(each)
+    def file(self, verdicts: Iterable[LimitVerdict], read: ReadSoFar) -> None:
+        in_order = sorted(verdicts, key=lambda each: each.time_ms)
         with self._db as db:
             db.execute("BEGIN")
-            for side, own in by_side.items():
-                self._file_side(msgpack.encode(side), own)
+            for hour, own in groupby(in_order, lambda each: each.time_ms // HOUR_MS):
+                self._file_hour(hour, list(own))
             db.execute("REPLACE INTO bookmark VALUES (0, ?)", (zlib.compress(msgpack.encode(read)),))
         self.read = read
 
@@ -110,30 +110,81 @@ class Register:
         with closing(self._db.execute(query, (until_ms, since_ms))) as rows:
             yield from (unpacked(body, Burst) for (body,) in rows)
 
-    def _file_side(self, side: bytes, news: list[Overrun]) -> None:
-        db = self._db
-        span = min(each.beginning.time_ms for each in news), max(each.until_ms for each in news)
-        query = "SELECT rowid, body FROM overruns INDEXED BY overruns_by_end"
-        query += " WHERE side = ? AND until_ms >= ? AND first_ms <= ?"
-        rows = db.execute(query, (side, *span)).fetchall()
-        db.executemany("DELETE FROM overruns WHERE rowid = ?", (row[:1] for row in rows))
-        known, overruns, has_moved = [unpacked(body, Overrun) for _, body in rows], list[Overrun](), False
-        for limit in {each.limit for each in (*known, *news)}:
-            own, moved = merged(*([each for each in part if each.limit == limit] for part in (known, news)))
-            overruns, has_moved = overruns + own, has_moved or moved
-        db.executemany(
-            "INSERT INTO overruns VALUES (?, ?, ?, ?)",
-            ((side, each.beginning.time_ms, each.until_ms, packed(each)) for each in overruns),
+    def _file_hour(self, hour: int, verdicts: list[LimitVerdict]) -> None:
+        news, read = [each for verdict in verdicts for each in verdict.overruns()], 0
+        for verdict in verdicts:
+            read |= verdict.read
+        self._read_times.add(hour, ((each.time_ms, each.read) for each in verdicts))
+        first_ms, last_ms = verdicts[0].time_ms, verdicts[-1].time_ms
+        until_ms = max([last_ms, *(each.until_ms for each in news)])
+        known = self._take(
+            "INDEXED BY overruns_by_end WHERE until_ms >= ? AND first_ms <= ?", first_ms, until_ms
         )
-        # A burst only grows, unless a beginning moves out of it. Then it is made again from all its overruns.
-        for burst in self._take_bursts(side, *span) if has_moved else ():
-            query = "SELECT body FROM overruns WHERE side = ? AND first_ms BETWEEN ? AND ?"
-            bodies = db.execute(query, (side, burst.beginning.time_ms, burst.until_ms))
-            overruns += (unpacked(body, Overrun) for (body,) in bodies)
-        for part in bursts(map(Burst.of, overruns)):
-            (whole,) = bursts([part, *self._take_bursts(side, part.beginning.time_ms, part.until_ms)])
-            row = side, whole.beginning.time_ms, whole.until_ms, whole.last_ms, packed(whole)
-            db.execute("INSERT INTO bursts VALUES (?, ?, ?, ?, ?)", row)
+        due, left = list[Overrun](), list[Overrun]()
+        for kind in {each.kind for each in (*known, *news)}:
+            old, new = ([each for each in part if each.kind == kind] for part in (known, news))
+            own, has_moved = merged(old, new)
+            due += own
+            left += old if has_moved else ()
+        # These verdicts may also have parted a later overrun from its root, or given it an earlier one.
+        later = {time_ms for time_ms, _ in self._read_times.nearest(read, last_ms, 1) if time_ms > until_ms}
+        filed, changed = self._root(due, left), due
+        while True:
+            for each in changed:
+                ends = self._read_times.nearest(each.sensors, each.last_ms, 1)
+                later.update(time_ms for time_ms, _ in ends if time_ms > until_ms)
+            if not later:
+                return self._file_bursts(filed, left)
+            later.remove(until_ms := min(later))
+            changed = []
+            filed += self._root(self._take("WHERE first_ms = ?", until_ms), changed)
+            left += changed
+
+    def _root(self, overruns: list[Overrun], left: list[Overrun]) -> list[Overrun]:
+        """Files these under their roots. `left` gains those that had another."""
+        filed = []
+        for each in sorted(overruns, key=lambda each: each.beginning):
+            for part in self._rooted(each):
+                times_ms = part.root.time_ms, part.beginning.time_ms, part.last_ms, part.until_ms
+                self._db.execute("INSERT INTO overruns VALUES (?, ?, ?, ?, ?)", (*times_ms, packed(part)))
+                filed.append(part)
+                if part.root != each.root:
+                    left.append(each)
+        return filed
+
+    def _rooted(self, overrun: Overrun) -> list[Overrun]:
+        """Its parts, each with the root of the overrun that its sensors continue, or else with its own."""
+        roots, rest = defaultdict[Beginning, int](int), overrun.sensors
+        for time_ms, sensors in self._read_times.nearest(rest, overrun.beginning.time_ms, -1):
+            for before in self._overruns("WHERE last_ms = ?", time_ms):
+                if before.kind == overrun.kind:
+                    roots[before.root] |= before.sensors & sensors
+                    rest &= ~(before.sensors & sensors)
+        roots[overrun.beginning] |= rest
+        return [structs.replace(overrun.only(own), root=root) for root, own in roots.items() if own]
+
+    def _file_bursts(self, filed: list[Overrun], left: list[Overrun]) -> None:
+        """A burst only grows, unless an overrun has left it. Then it is made again from all that it has."""
+        for side, root_ms in {(each.side, each.root.time_ms) for each in left}:
+            for burst in self._take_bursts(msgpack.encode(side), root_ms, root_ms):
+                filed += self._overruns(
+                    "WHERE root_ms BETWEEN ? AND ?", burst.beginning.time_ms, burst.until_ms
+                )
+        for side in {each.side for each in filed}:
+            key = msgpack.encode(side)
+            for part in bursts(Burst.of(each) for each in filed if each.side == side):
+                (whole,) = bursts([part, *self._take_bursts(key, part.beginning.time_ms, part.until_ms)])
+                row = key, whole.beginning.time_ms, whole.until_ms, whole.last_ms, packed(whole)
+                self._db.execute("INSERT INTO bursts VALUES (?, ?, ?, ?, ?)", row)
+
+    def _overruns(self, where: str, *times_ms: int) -> list[Overrun]:
+        rows = self._db.execute(f"SELECT body FROM overruns {where}", times_ms)
+        return [unpacked(body, Overrun) for (body,) in rows]
+
+    def _take(self, where: str, *times_ms: int) -> list[Overrun]:
+        found = self._overruns(where, *times_ms)
+        self._db.execute(f"DELETE FROM overruns {where}", times_ms)
+        return found
 
     def _take_bursts(self, side: bytes, first_ms: int, until_ms: int) -> list[Burst]:
         """Removes those that an overrun could join by beginning in this time. A side's do not overlap."""
@@ -142,21 +193,6 @@ class Register:
             rows = list(takewhile(lambda row: row[1] <= until_ms, later))
         self._db.executemany("DELETE FROM bursts WHERE rowid = ?", (row[:1] for row in rows))
         return [unpacked(body, Burst) for *_, body in rows]
-
-
-def packed(overrun: Overrun) -> bytes:
-    bits = overrun.sensors.to_bytes(-(-overrun.sensors.bit_length() // 8), "little")
-    return zlib.compress(msgpack.encode((structs.replace(overrun, sensors=0), bits)), 1)
-
-
-def unpacked(body: bytes, kind: type[S]) -> S:
-    rest, bits = msgpack.decode(_unzipped(body), type=tuple[msgspec.Raw, bytes])
-    return structs.replace(msgpack.decode(rest, type=kind), sensors=int.from_bytes(bits, "little"))
-
-
-def _unzipped(body: object) -> bytes:
-    """Damage can also change the type of a column."""
-    return zlib.decompress(body if isinstance(body, bytes) else b"")
 
 
 def _memory() -> sqlite3.Connection:

@@ -2,20 +2,20 @@
 
 1. A sensor's readings beyond one limit form an *overrun*, as long as each follows the last within a *pause*
    of `off_rounds` rounds. A slow sensor's pause is of as many of its own readings.
-2. An overrun also lasts from one round that has it to the next, however long, if no round between them has
-   read its sensor.
-3. The overruns of a channel's upper limits, or of its lower ones, form one *burst*, as long as each begins
-   within a pause of the last to begin. A burst is served as an exceedance.
+2. An overrun *continues* its sensor's last one, however long ago that was, if no verdict has read the sensor
+   between them. It then has that one's *root*. Otherwise its root is its own beginning.
+3. The overruns of a channel's upper limits, or of its lower ones, form one *burst*, as long as each root
+   lies within a pause of the last. A burst is served as an exceedance.
 
-Only beginnings join, so a member that stays beyond a limit hides no later overload. Overruns and bursts are
-unions of spans of time, so the order in which late verdicts arrive, and their repeats, make no difference.
+Only roots join, so a member that stays beyond a limit hides no later overload. Overruns are unions of spans
+of time, and roots follow from them and from the times of all readings. So the order in which verdicts
+arrive, and their repeats, make no difference.
 
 A set of sensors is an integer with a bit for each, as thousands can pass a limit in one round.
 """
 
 import sys
-from collections.abc import Iterable, Iterator, Sequence
-from itertools import pairwise
+from collections.abc import Iterable, Iterator
 from typing import Final, NamedTuple, Self
 
 import numpy as np
@@ -23,23 +23,16 @@ from msgspec import Struct, structs
 
 from oddspan.api.models import LimitName
 from oddspan.log.decision import Ranges
+from oddspan.readings.units import unit_of
 
 NO_ROUND: Final = sys.maxsize
 """Of a late verdict. It sorts after the round of the same time."""
 ALL: Final = -1
 """The set of all sensors."""
 WIDE: Final = ("low_low", "high_high")
-RECENT_ROUNDS: Final = 4
-"""The shortest step between so many is a round's length, as played records can lie hours apart."""
+RECENT_STEPS: Final = 3
+"""The shortest of so many steps between rounds is a round's length, as played records can lie hours apart."""
 _FEW_RANGES: Final = 32
-
-
-class Side(NamedTuple):
-    """A channel's upper or lower limits. Values in two units cannot be compared, so each has its own."""
-
-    channel: str
-    unit: str
-    sign: int
 
 
 class Furthest(NamedTuple):
@@ -50,6 +43,7 @@ class Furthest(NamedTuple):
     time_ms: int
     sensor: int
     revision: int
+    channel: str
 
 
 class Beginning(NamedTuple):
@@ -57,19 +51,33 @@ class Beginning(NamedTuple):
     round: int
     revision: int
     pause_ms: int
+    channel: str
 
 
 class Overrun(Struct, frozen=True, array_like=True):
     """That of each of these sensors. A reading up to `until_ms` continues it."""
 
-    side: Side
+    unit: str
+    """Values in two units cannot be compared, so each has its own overruns. Its spelling does not count."""
     limit: LimitName
     sensors: int
     beginning: Beginning
+    root: Beginning
     last_ms: int
     until_ms: int
     peaks: dict[int, Furthest]
     """By sensor, of those whose values a verdict has saved."""
+    channels: frozenset[str]
+    """A revision can rename or move them."""
+
+    @property
+    def kind(self) -> tuple[str, LimitName]:
+        return self.unit, self.limit
+
+    @property
+    def side(self) -> tuple[str, str, int]:
+        """The overruns of a burst share it."""
+        return self.root.channel, self.unit, sign_of(self.limit)
 
     def only(self, sensors: int) -> Self:
         if (kept := self.sensors & sensors) == self.sensors:
@@ -86,25 +94,49 @@ class Overrun(Struct, frozen=True, array_like=True):
             self,
             sensors=self.sensors | other.sensors,
             beginning=min(self.beginning, other.beginning),
+            root=min(self.root, other.root),
             last_ms=max(self.last_ms, other.last_ms),
             until_ms=max(self.until_ms, other.until_ms),
             peaks=self.peaks | peaks,
+            channels=self.channels | other.channels,
         )
 
 
-class Burst(Overrun, frozen=True):
-    """An overrun that begins up to `until_ms` joins it. It has its widest limit, and one peak beyond that."""
+class Burst(Struct, frozen=True, array_like=True):
+    """An overrun whose root lies up to `until_ms` joins it."""
+
+    side: tuple[str, str, int]
+    sensors: int
+    beginning: Beginning
+    last_ms: int
+    until_ms: int
+    peak: Furthest | None
+    channels: frozenset[str]
+    limit: LimitName
+    """The widest of its overruns'."""
+    limit_ms: tuple[int, int]
+    """The first and the last reading beyond that."""
 
     @classmethod
-    def of(cls, overrun: Overrun) -> "Burst":
-        until_ms = overrun.beginning.time_ms + overrun.beginning.pause_ms
-        head = overrun.side, overrun.limit, overrun.sensors, overrun.beginning, overrun.last_ms
-        return cls(*head, until_ms, _furthest_of(overrun.peaks.values()))
+    def of(cls, each: Overrun) -> Self:
+        root, peak = each.root, min(each.peaks.values(), default=None)
+        times = root, each.last_ms, root.time_ms + root.pause_ms
+        return cls(each.side, each.sensors, *times, peak, each.channels, each.limit, (root[0], each.last_ms))
 
     def joined(self, other: Self) -> Self:
         limit = other.limit if other.limit in WIDE else self.limit
-        peaks = (peak for each in (self, other) if each.limit == limit for peak in each.peaks.values())
-        return structs.replace(super().joined(other), limit=limit, peaks=_furthest_of(peaks))
+        times_ms = [time_ms for each in (self, other) if each.limit == limit for time_ms in each.limit_ms]
+        return structs.replace(
+            self,
+            sensors=self.sensors | other.sensors,
+            beginning=min(self.beginning, other.beginning),
+            last_ms=max(self.last_ms, other.last_ms),
+            until_ms=max(self.until_ms, other.until_ms),
+            peak=min(filter(None, (self.peak, other.peak)), default=None),
+            channels=self.channels | other.channels,
+            limit=limit,
+            limit_ms=(min(times_ms), max(times_ms)),
+        )
 
 
 class Passing(NamedTuple):
@@ -140,42 +172,54 @@ class LimitVerdict(NamedTuple):
     round: int
     revision: int
     passings: list[Passing]
-    unread: int
-    """The sensors that it does not show to be within their limits or beyond them."""
+    read: int
+    """The sensors that it shows to be within their limits or beyond them."""
+    pacing: Pacing
+    step_ms: int = 0
+    """From `RoundSteps`, for a round."""
+
+    def overruns(self) -> Iterator[Overrun]:
+        def pause_ms(due_ms: int) -> int:
+            """With half a round for jitter."""
+            return self.pacing.off_rounds * due_ms + due_ms // 2
+
+        time_ms, revision, round_ms = self.time_ms, self.revision, max(self.step_ms, self.pacing.round_ms)
+        for channel, unit, limit, sensors, values in self.passings:
+            first, sign = (
+                Beginning(time_ms, self.round, revision, pause_ms(round_ms), channel),
+                sign_of(limit),
+            )
+            peaks = {
+                each: Furthest(-sign * value, time_ms, each, revision, channel) for each, value in values
+            }
+            for group, due_ms in *self.pacing.slow, (ALL, round_ms):
+                if own := sensors & group:
+                    times = first, first, time_ms, time_ms + pause_ms(max(due_ms, round_ms))
+                    yield Overrun(
+                        unit_of(unit) or unit, limit, ALL, *times, peaks, frozenset([channel])
+                    ).only(own)
+                    sensors &= ~own
 
 
-class OverrunFinder:
-    """Takes the rounds in their order, and late verdicts at any time. It gives the overruns of each."""
+class RoundSteps(Struct, frozen=True):
+    """The time from one tick to the next, in the last few rounds. A feed's ticks count its gaps too."""
 
-    def __init__(self, times_ms: Sequence[int] = (), held: Sequence[Overrun] = ()) -> None:
-        self.times_ms = list(times_ms)
-        """Of the last few rounds."""
-        self.held = list(held)
-        """The sensors that were beyond a limit in the last round that read them."""
+    time_ms: int = NO_ROUND
+    tick: int = NO_ROUND
+    """These two are the last round's."""
+    steps_ms: tuple[int, ...] = (0,) * RECENT_STEPS
 
-    def take_late(self, verdict: LimitVerdict, pacing: Pacing) -> list[Overrun]:
-        return list(_overruns(verdict, pacing, pacing.round_ms))
+    def then(self, time_ms: int, tick: int) -> "RoundSteps":
+        step_ms = (time_ms - self.time_ms) // (tick - self.tick) if tick > self.tick else 0
+        return RoundSteps(time_ms, tick, (*self.steps_ms[1:], step_ms))
 
-    def pass_over(self, time_ms: int) -> None:
-        """Stands for `take_round` while none is held, if the round has no reading beyond a limit."""
-        self.times_ms = [*self.times_ms, time_ms][-RECENT_ROUNDS:]
+    @property
+    def shortest_ms(self) -> int:
+        return min(self.steps_ms)
 
-    def take_round(self, round: LimitVerdict, pacing: Pacing) -> list[Overrun]:
-        self.pass_over(round.time_ms)
-        step_ms = min((later - earlier for earlier, later in pairwise(self.times_ms)), default=0)
-        own = list(_overruns(round, pacing, max(step_ms, pacing.round_ms)))
-        bridges = [
-            structs.replace(new.only(old.sensors), beginning=new.beginning._replace(time_ms=old.until_ms))
-            for old in self.held
-            if old.until_ms < round.time_ms
-            for new in own
-            if (new.side, new.limit) == (old.side, old.limit) and new.sensors & old.sensors
-        ]
-        unread = round.unread
-        for passing in round.passings:
-            unread &= ~passing.sensors
-        self.held = [*(each.only(unread) for each in self.held if each.sensors & unread), *own]
-        return [*own, *bridges]
+
+def sign_of(limit: LimitName) -> int:
+    return 1 if limit.startswith("high") else -1
 
 
 def bits_of(sensors: Ranges) -> int:
@@ -186,32 +230,8 @@ def bits_of(sensors: Ranges) -> int:
     return int.from_bytes(np.packbits(chosen, bitorder="little").tobytes(), "little")
 
 
-def _overruns(verdict: LimitVerdict, pacing: Pacing, round_ms: int) -> Iterator[Overrun]:
-    def pause_ms(due_ms: int) -> int:
-        """With half a round for jitter."""
-        return pacing.off_rounds * due_ms + due_ms // 2
-
-    time_ms, revision = verdict.time_ms, verdict.revision
-    beginning = Beginning(time_ms, verdict.round, revision, pause_ms(round_ms))
-    wide = 0
-    # A reading is the peak only of the widest limit that it passes, whose overrun may be in a later burst.
-    for channel, unit, limit, sensors, values in sorted(verdict.passings, key=lambda p: p.limit not in WIDE):
-        side = Side(channel, unit, 1 if limit.startswith("high") else -1)
-        peaks = {
-            sensor: Furthest(-side.sign * value, time_ms, sensor, revision)
-            for sensor, value in values
-            if not wide >> sensor & 1
-        }
-        wide |= sensors * (limit in WIDE)
-        for group, due_ms in *pacing.slow, (ALL, round_ms):
-            if own := sensors & group:
-                until_ms = time_ms + pause_ms(max(due_ms, round_ms))
-                yield Overrun(side, limit, ALL, beginning, time_ms, until_ms, peaks).only(own)
-                sensors &= ~own
-
-
 def merged(known: list[Overrun], news: Iterable[Overrun]) -> tuple[list[Overrun], bool]:
-    """All are of one limit. Also returns whether the beginning of one of the `known` has moved."""
+    """All are of one kind. Also returns whether the beginning of one of the `known` has moved."""
     overruns, has_moved = known, False
     for new in _runs(news):
         kept, parts, met = [], list[Overrun](), 0
@@ -235,14 +255,15 @@ def bursts(parts: Iterable[Burst]) -> list[Burst]:
     """All are of one side."""
     found: list[Burst] = []
     for each in sorted(parts, key=lambda each: each.beginning):
-        found.append(found.pop().joined(each) if found and found[-1].meets(each) else each)
+        goes_on = found and each.beginning.time_ms <= found[-1].until_ms
+        found.append(found.pop().joined(each) if goes_on else each)
     return found
 
 
 def _runs(overruns: Iterable[Overrun]) -> list[Overrun]:
     """Round after round has the same sensors, and merging each by itself would take most of the time."""
     found: list[Overrun] = []
-    for each in overruns:
+    for each in sorted(overruns, key=lambda each: each.root.channel):
         goes_on = found and found[-1].sensors == each.sensors and found[-1].meets(each)
         found.append(found.pop().joined(each) if goes_on else each)
     return found
@@ -250,13 +271,9 @@ def _runs(overruns: Iterable[Overrun]) -> list[Overrun]:
 
 def _pooled(overruns: Iterable[Overrun]) -> list[Overrun]:
     """Sensors whose overruns have the same times share one."""
-    alike: dict[tuple[Beginning, int, int], Overrun] = {}
+    alike: dict[tuple[Beginning, Beginning, int, int], Overrun] = {}
     for each in overruns:
         if each.sensors:
-            times = each.beginning, each.last_ms, each.until_ms
+            times = each.beginning, each.root, each.last_ms, each.until_ms
             alike[times] = alike[times].joined(each) if times in alike else each
     return list(alike.values())
-
-
-def _furthest_of(readings: Iterable[Furthest]) -> dict[int, Furthest]:
-    return {each.sensor: each for each in sorted(readings)[:1]}

@@ -7,7 +7,7 @@ import numpy as np
 from oddspan.api.exceedances import Exceedance, Peak
 from oddspan.api.models import ChannelInfo
 from oddspan.api.times import iso
-from oddspan.exceedances.rule import NO_ROUND, Burst
+from oddspan.exceedances.rule import NO_ROUND, Burst, sign_of
 
 
 def shown(
@@ -19,15 +19,17 @@ def shown(
     """`name` gives a sensor's, and `channels` a revision's."""
     bits = np.frombuffer(burst.sensors.to_bytes(burst.sensors.bit_length() // 8 + 1, "little"), np.uint8)
     members = np.flatnonzero(np.unpackbits(bits, bitorder="little"))
-    beginning, side, peak = burst.beginning, burst.side, min(burst.peaks.values(), default=None)
+    beginning, peak = burst.beginning, burst.peak
+    settled = peak or beginning
     return Exceedance(
         iso(beginning.time_ms),
         None if beginning.round == NO_ROUND else beginning.round,
         iso(burst.last_ms),
-        side.channel,
+        beginning.channel,
         burst.limit,
         len(members),
         list(map(name, members[:most_members].tolist())),
-        Peak(name(peak.sensor), -side.sign * peak.inward, iso(peak.time_ms)) if peak else None,
-        next(each for each in channels((peak or beginning).revision) if each.name == side.channel),
+        Peak(name(peak.sensor), -sign_of(burst.limit) * peak.inward, iso(peak.time_ms)) if peak else None,
+        next(each for each in channels(settled.revision) if each.name == settled.channel),
+        *map(iso, burst.limit_ms),
     )

@@ -61,7 +61,8 @@ COLUMNS: Final[dict[Table, dict[str, type]]] = {
     "exceedances": _EXCEEDANCE
     | {"last_time": str, "limit_value": float, "peak": float, "unit": str, "peak_sensor": str}
     | {"peak_time": str, "sensors": int, "members": str}
-    | _MEANING,
+    | _MEANING
+    | {"limit_time": str, "limit_last_time": str},
     "members": _EXCEEDANCE | {"sensor": str},
 }
 OF_EXCEEDANCES: Final = "exceedances", "members"
@@ -193,7 +194,8 @@ def exceedance_rows(exceedances: Iterable[Exceedance], table: Table) -> Iterator
             continue
         value, sensor, time = (peak.value, peak.sensor, peak.time) if peak else (None, None, None)
         extent = each.last_time, settings.limits.get(each.limit), value, settings.unit, sensor, time
-        yield *head, *extent, each.sensors, "; ".join(each.members[:_NAMED_MEMBERS]), settings.values_are
+        members = each.sensors, "; ".join(each.members[:_NAMED_MEMBERS])
+        yield *head, *extent, *members, settings.values_are, each.limit_time, each.limit_last_time
 
 
 def _meaning(of: Alarm | Change) -> str | None:

@@ -309,10 +309,6 @@ def withholds(body: bytes) -> bool:
     return bool(_flags(body) & _WITHHOLDS)
 
 
-def has_breaches(body: bytes) -> bool:
-    return bool(_flags(body) & _BREACHES)
-
-
 def _flags(body: bytes) -> int:
     return int.from_bytes(body[1:2]) if body[:1] > b"\1" else 0
 

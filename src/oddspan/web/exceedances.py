@@ -52,7 +52,7 @@ class StationExceedances:
             for burst in register.found(since_ms, until_ms):
                 if (len(found) >= limit or named >= PAGE_MEMBERS) and burst.beginning.time_ms != last_ms:
                     break
-                if wanted(burst.side.channel, burst.sensors):
+                if any(wanted(channel, burst.sensors) for channel in burst.channels):
                     found.append(self._log.shown(burst, members))
                     named, last_ms = named + len(found[-1].members), burst.beginning.time_ms
             return found

@@ -39,10 +39,14 @@ function wholePath({ time, channel }) {
 /** Without its date, if that is the first one's. */
 const after = (first, time) => (day(time) === day(first) ? clock(time) : moment(time));
 
-function limitWords({ channel, limit, settings, time, last_time: last }) {
+const lasted = (first, last) => (last === first ? "In one round" : `For ${duration(secondsBetween(first, last))}, last at ${after(first, last)}`);
+
+function limitWords({ channel, limit, settings, time, last_time: last, limit_time: from, limit_last_time: to }) {
   const value = limit in settings.limits ? ` (${measure(settings.limits[limit], settings)})` : "";
-  const lasted = last === time ? "In one round" : `For ${duration(secondsBetween(time, last))}, last at ${after(time, last)}`;
-  return [h("bdi", null, channel), ` ${limit.startsWith("low") ? "below" : "above"} ${limit}${value}`, note(lasted)];
+  const way = limit.startsWith("low") ? "below" : "above";
+  const head = [h("bdi", null, channel), ` ${way} ${limit}${value}`];
+  if (!from || (from === time && to === last)) return [...head, note(lasted(time, last))];
+  return [...head, note(`${lasted(from, to)}, from ${after(time, from)}`), note(`${lasted(time, last)}, ${way} ${limit.split("_")[0]}`)];
 }
 
 function peakWords({ peak, settings, time }, key) {
