@@ -118,6 +118,19 @@ def test_a_report_of_a_drift_alarms_day_tells_of_it_though_its_check_came_later(
     assert "There was no alarm in this period" not in text
 
 
+def test_a_report_between_a_drift_alarms_date_and_its_check_has_it_as_active(tmp_path):
+    with served(creeping_site(tmp_path, SENSORS), tmp_path) as cluster:
+        for day in range(55, 70):
+            cluster.save(
+                replace(decide(cluster.site, cluster.tip.rounds), time_ms=(FIRST_DAY + day) * DAY_MS)
+            )
+        live(cluster, MONTHS, range(71))
+        assert listed(cluster)[0]["raised"] == "2027-02-27T00:00:00Z"
+        assert "There was no alarm in this period" in words(cluster.urls[0], "2027-02-25", "2027-02-26")
+        text = words(cluster.urls[0], "2027-03-02", "2027-03-05")
+    assert "2 sensors drifting" in text and "There was no alarm" not in text
+
+
 def test_resetting_all_unknown_alarms_leaves_a_drift_alarm_active(cluster):
     command("reset", cluster.urls[0], "--all", "--unknown", "--yes")
     assert len(listed(cluster)) == 1

@@ -97,3 +97,39 @@ def test_medians_alone_lower_no_threshold(tmp_path, hangers, capsys, lacking):
     tuning.tune(edit_site(mesh, mesh, sensors=true_baselines(hangers)), mesh / "site.toml", source=source)
     assert "Revise with top = 10" in capsys.readouterr().out
     assert threshold_of(mesh) == 500
+
+
+def test_medians_alone_give_no_threshold_to_a_channel_that_has_none(tmp_path, hangers, capsys):
+    source, mesh = played(
+        hangers, tmp_path, sensors=true_baselines(hangers), toml={"threshold = 20": "top = 1"}
+    )
+    edit_site(mesh, mesh, toml={"top = 1": "high = 500", "k = ": "# k = "})
+    tuning.tune(mesh, mesh / "site.toml", source=source)
+    assert "No threshold is suggested" in capsys.readouterr().out
+    assert load_site(mesh, live=True).channels[0].threshold_steps is None
+
+
+@pytest.mark.parametrize("command", [calibration.calibrate, tuning.tune])
+def test_medians_in_another_unit_than_the_folders_are_refused(tmp_path, hangers, command):
+    source, mesh = played(hangers, tmp_path, toml={"threshold = 20": 'threshold = 20\nunit = "mm"'})
+    edit_site(mesh, mesh, toml={'"mm"': '"µm"'})
+    with pytest.raises(UserError, match=r"S0 are in mm, but .* µm"):
+        command(mesh, tmp_path / "written", source=source)
+
+
+@pytest.mark.parametrize("in_force", [True, False])
+def test_the_archive_is_fitted_again_once_the_learned_lines_are_in_force(tmp_path, hangers, capsys, in_force):
+    hangers.write(site := tmp_path / "site")
+    slower = {"round_seconds = 30": "round_seconds = 120"}
+    learning = {"threshold = 20": 'threshold = 20\n[learning]\nsensors = ["S7"]'}
+    edit_site(site, site / "revisions/10", toml=slower | learning)
+    edit_site(site, site / "revisions/800", toml=slower)
+    edit_site(
+        site,
+        site / "revisions/900",
+        toml=slower,
+        sensors=with_cells("zero", **{"S7" if in_force else "S8": 1}),
+    )
+    source, mesh = played(hangers, tmp_path)
+    calibration.calibrate(mesh, mesh / "sensors.csv", source=source)
+    assert ("Fitted to the archive's medians" in capsys.readouterr().out) == in_force

@@ -7,11 +7,14 @@ from datetime import UTC, datetime, timedelta
 import numpy as np
 import pytest
 
+from harness.side_trials import two_sided
+from harness.sites import edit_site
 from oddspan import Results
 from oddspan.cli import calibration, tuning
 from oddspan.launch.backtest import backtest
 from oddspan.log.decision import members
 from oddspan.site.load import load_site
+from oddspan.tuning.tune import delays_within
 
 STEP_S, DAY, SIZE = 600, 144, 20
 CHANNELS = "hangers", "deck"
@@ -267,3 +270,12 @@ def test_a_gauge_that_has_always_stood_apart_is_flagged_unless_its_period_is_cal
     write(tmp_path, noise(2 * DAY, 3) / 10 + np.random.default_rng(103).normal(0, 5, len(NAMES)))
     assert "It flags D6" in tuned()[1]
     assert "It flags D6" not in tuned(sound_from="0")[1]
+
+
+def test_a_delay_is_timed_by_the_fed_sides_rounds_too(tmp_path):
+    site = two_sided(tmp_path)
+    slower = load_site(
+        edit_site(tmp_path, tmp_path, toml={"round_seconds = 120": "round_seconds = 600"}), live=True
+    )
+    assert delays_within(site, 10_000, 600)[-1] == 5
+    assert delays_within(slower, 10_000, 600) == [slower.alarms.on_rounds]

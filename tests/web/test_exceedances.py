@@ -50,6 +50,8 @@ def test_each_overload_is_served_with_its_time_peak_and_members_under_an_unackno
         "members": ["S2", "S4", "S6"],
         "peak": {"sensor": "S4", "value": 130, "time": "2027-03-02T09:10:00Z"},
         "settings": None,
+        "limit_time": "2027-03-02T09:10:00Z",
+        "limit_last_time": "2027-03-02T09:10:00Z",
     }
 
 
@@ -159,6 +161,8 @@ def test_the_export_has_a_row_for_each_exceedance_or_for_each_of_its_members(run
         "sensors": "1",
         "members": "S4",
         "values_are": "raw",
+        "limit_time": "2027-01-01T00:25:00Z",
+        "limit_last_time": "2027-01-01T00:25:30Z",
     }
     assert (many["sensors"], many["members"][:8]) == ("150", "S0; S2; ")
     for period in ["--from", "2027-01-01T00:20"], ["--first", "21"]:

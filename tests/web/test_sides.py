@@ -93,7 +93,7 @@ def test_alarms_values_and_a_report_need_no_round_of_the_mesh(cluster, tmp_path)
 
     save(cluster, True, range(10))
     save(cluster, True, range(10, 20), DAMAGED)
-    for _ in "before the mesh", "with its rounds":
+    for has_mesh in False, True:
         assert exported("alarms")["sensor"].to_list() == exported("events")["sensor"].to_list() == ["S1"]
         values = [600] * 10 + [400] * 10
         assert exported("values").filter(sensor="S1")["value"].to_list() == values
@@ -101,7 +101,7 @@ def test_alarms_values_and_a_report_need_no_round_of_the_mesh(cluster, tmp_path)
         assert answered(f"{cluster.urls[0]}/api/sensor/trend?name=S1")["series"][0]["values"] == values
         text = words(cluster, minute(0), minute(38))
         assert "The gravest is S1" in text and "Coverage of the fed channels 100%" in text
-        assert "Coverage of the mesh 0.00%" in text and "S1 600 → 400" in text
+        assert ("Coverage of the mesh 0.00%" in text) != has_mesh and "S1 600 → 400" in text
         save(cluster, False, range(90, 92))
 
 
@@ -121,10 +121,27 @@ def test_a_late_fed_alarms_event_bears_the_time_of_the_fed_sides_last_round(clus
     assert [each["time"] for each in events if each["kind"] == "outlier"] == ["2027-03-02T09:08:00Z"]
 
 
-def test_a_report_tells_of_an_alarm_that_a_backlog_raised_after_its_end(cluster):
+@pytest.mark.parametrize("minutes", [(0, 20), (25, 40)], ids=["of its readings", "before it was saved"])
+def test_a_report_has_the_alarm_of_a_backlog_from_its_own_date_on(cluster, minutes):
     save(cluster, False, range(100))
-    save(cluster, True, range(10), DAMAGED)
-    assert "raised 1 alarm after its end" in words(cluster, minute(0), minute(20))
+    save(cluster, True, range(25), DAMAGED)
+    text = words(cluster, *map(minute, minutes))
+    assert "The gravest is S1" in text and "after its end" not in text
+
+
+def test_a_report_lacks_the_alarm_of_a_backlog_before_its_date(cluster):
+    save(cluster, False, range(100))
+    save(cluster, True, range(10))
+    save(cluster, True, range(10, 20), DAMAGED)
+    assert "There was no alarm in this period" in words(cluster, minute(0), minute(15))
+
+
+def test_a_report_from_before_the_mesh_began_holds_nothing_against_it(cluster):
+    save(cluster, True, range(20), DAMAGED)
+    save(cluster, False, range(90, 92))
+    text = words(cluster, minute(0), minute(38))
+    assert "The gravest is S1" in text and "This side was monitored all the time" in text
+    assert not [each for each in ("gone unseen", "had not resumed", "after its end") if each in text]
 
 
 def test_a_fed_alarms_age_and_latest_reading_go_by_its_own_side_while_the_mesh_is_behind(cluster, visit):

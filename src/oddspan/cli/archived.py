@@ -3,7 +3,8 @@
 from collections import deque
 from collections.abc import Iterator
 from datetime import UTC, datetime, time, timedelta
-from itertools import chain, pairwise
+from functools import lru_cache
+from itertools import chain
 from typing import Final
 
 import numpy as np
@@ -46,6 +47,7 @@ class SavedPeriod:
             name for name, own in _INTERVALS.items() if (last - first) / own * site.sensors <= MOST_MEDIANS
         )
         self._query = ArchiveQuery((), None, *span_ms(first, last), next(fitting, "1mo"))
+        self._first_ms = span_ms(first, last)[0]
         self._rows = self._read()
         if self._rows.is_empty():
             raise UserError(
@@ -60,6 +62,7 @@ class SavedPeriod:
 
     def medians(self, channels: list[int], without: ArrayLike = ()) -> SavedMedians:
         """Of the sensors that the folder has in these channels."""
+        require_saved_units(self._results, self._revisions[-1], self._site, channels)
         sensors = np.flatnonzero(np.isin(self._site.channel_of, channels))
         sensors = sensors[~np.isin(sensors, without)]
         columns = {self._site.names[sensor]: column for column, sensor in enumerate(sensors.tolist())}
@@ -93,21 +96,22 @@ class SavedPeriod:
         return found
 
     def _read(self) -> pl.DataFrame:
-        since = {name: when for each in pairwise(self._revisions) for name, when in self._regauged(*each)}
+        since = dict(self._regauged())
         began = pl.col("sensor").replace_strict(since, default=None, return_dtype=pl.Datetime("ms", "UTC"))
         parts = self._results.archive_parts(self._query)
         return pl.concat(part.filter((pl.col("time") >= began).fill_null(True)) for part in parts)
 
-    def _regauged(self, before: Revision, revision: Revision) -> Iterator[tuple[str, datetime]]:
-        """The sensors that may be other gauges from this revision on, each with that time."""
-        were = {each.name: each.unit for each in before.channels}
-        units = [differ(were.get(each.name, each.unit), each.unit) for each in revision.channels]
-        rebased = set(members(revision.rebased))
-        if layout := (rebased or any(units)) and self._results.layout(revision.revision):
-            when = next(each.time for each in self._revisions[revision.revision :] if each.time)
-            for number, name, channel in zip(layout.numbers, layout.names, layout.channel, strict=True):
-                if number in rebased or units[channel]:
-                    yield name, datetime.fromisoformat(when).astimezone(UTC)
+    def _regauged(self) -> Iterator[tuple[str, datetime]]:
+        """The sensors that may be other gauges from some time on, each with those times in their order."""
+        units = lru_cache(2)(lambda number: _units(self._results, self._revisions[number]))
+        for revision in self._revisions[1:]:
+            time = next(each.time for each in self._revisions[revision.revision :] if each.time)
+            when, rebased = datetime.fromisoformat(time).astimezone(UTC), set(members(revision.rebased))
+            if 1000 * when.timestamp() > self._first_ms:
+                were = units(revision.revision - 1)
+                for (number, name), unit in units(revision.revision).items():
+                    if number in rebased or differ(were.get((number, name), unit), unit):
+                        yield name, when
 
     def _alike(self, index: int) -> dict[int, int]:
         """The last revisions, which give its distances as the folder would, each with its `top`."""
@@ -134,6 +138,27 @@ class SavedPeriod:
         )
         subtracted = (rows["value"] - rows["rest"]).filter(own)
         return np.allclose(subtracted, expected, 0, site.channels[index].resolution / 2)
+
+
+def _units(results: Results, revision: Revision) -> dict[tuple[int, str], str]:
+    """By each sensor's number and name."""
+    layout = results.layout(revision.revision)
+    sensors = zip(layout.numbers, layout.names, layout.channel, strict=True) if layout else ()
+    channels = revision.channels
+    return {(number, name): channels[own].unit for number, name, own in sensors if 0 <= own < len(channels)}
+
+
+def require_saved_units(results: Results, revision: Revision, site: Site, channels: list[int]) -> None:
+    """Units are never converted, so what was saved under that revision must be in those of the folder."""
+    saved = {name: unit for (_, name), unit in _units(results, revision).items()}
+    for index in channels:
+        channel = site.channels[index]
+        for name in (site.names[sensor] for sensor in np.flatnonzero(site.channel_of == index).tolist()):
+            if differ(unit := saved.get(name, channel.unit), channel.unit):
+                raise UserError(
+                    f"the saved values of {name} are in {unit}, but site.toml gives {channel.name} the unit"
+                    f" {channel.unit}. Units are never converted: first revise the site, and let it run"
+                )
 
 
 def drifting(results: Results, site: Site) -> NDArray[np.int64]:
@@ -170,4 +195,7 @@ def advice_lines(site: Site, index: int, advice: SavedAdvice | None) -> Iterator
         top = len(advice.odd) + SOUND_IN_TOP
         yield "  Warning: medians leave out lorries and noise, and no rounds list sound sensors under these"
         yield f"  settings. So the threshold is not lowered. Revise with top = {top}, and tune after a day."
-    yield f"  Suggested: k = {advice.k}, threshold = {channel.in_units(advice.threshold_steps)}"
+    if advice.threshold_steps is None:
+        yield f"  No threshold is suggested until then. That top goes with k = {advice.k}."
+    else:
+        yield f"  Suggested: k = {advice.k}, threshold = {channel.in_units(advice.threshold_steps)}"

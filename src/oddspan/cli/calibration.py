@@ -39,7 +39,7 @@ def calibrate(
     """Fit each sensor's zero and per_kelvin to sound readings, and name the gauges to look at first."""
     import numpy as np
 
-    from oddspan.cli.archived import SavedPeriod, drifting
+    from oddspan.cli.archived import SavedPeriod, drifting, require_saved_units
     from oddspan.cli.learned import learned_lines
     from oddspan.readings.roster import Index
     from oddspan.results import Results
@@ -63,8 +63,9 @@ def calibrate(
         results = Results(source, token=token) if source else None
         revisions = results.revisions() if results and not (sound_from or sound_to) else []
         unsound = drifting(results, site) if results and revisions else np.zeros(0, np.int64)
-        if results and any(each.learning or each.learned for each in revisions):
-            sensors, lines, basis = learned_lines(results, site, channels)
+        if results and revisions and (learned := learned_lines(results, site, channels)):
+            require_saved_units(results, revisions[-1], site, channels)
+            sensors, lines, basis = learned
             is_sound = ~np.isin(sensors, unsound)
             fits = calibration.fits_of(site, sensors[is_sound], lines.where(is_sound))
         elif results:

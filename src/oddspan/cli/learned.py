@@ -23,16 +23,26 @@ _LEARNING: Final = re.compile(r"learning baselines: from (.+?) to (.+)")
 _REBASED: Final = re.compile(r"[\d,]+ sensors? with a new (?:zero|per_kelvin): (.+)")
 
 
-def learned_lines(results: Results, site: Site, channels: list[int]) -> tuple[NDArray[np.int64], Lines, str]:
+def learned_lines(
+    results: Results, site: Site, channels: list[int]
+) -> tuple[NDArray[np.int64], Lines, str] | None:
     """The sensors of these channels whose period was closed last, their lines, and some words on those.
 
     An earlier period counts only for a sensor without a baseline, as another's gauge may have been replaced.
-    So may one whose baseline a revision has changed since its period opened.
+    So may one whose baseline a revision has changed since its period opened. None means that none of
+    these channels' sensors is learning, or has a line that is still to be put in force.
     """
-    closed_by, found, rebased = _periods(results, site)
+    revisions = list(_completed(results.revisions(), results, site))
+    closed_by, found, rebased = _periods(results, revisions)
+    wanted = np.flatnonzero(np.isin(site.channel_of, channels))
+    layout, learning = results.layout(revisions[-1].revision), set(members(revisions[-1].learning))
+    named = zip(layout.numbers, layout.names, strict=True) if layout else ()
+    unfinished = [*(closed_by.keys() - rebased), *(name for number, name in named if number in learning)]
+    if not np.isin(site.named(unfinished), wanted).any():
+        return None
     names, closings = np.array([*closed_by]), np.array([*closed_by.values()])
     sensors = site.named([*closed_by])
-    asked = np.isin(sensors, np.flatnonzero(np.isin(site.channel_of, channels)))
+    asked = np.isin(sensors, wanted)
     if not asked.any():
         raise UserError(
             "no period of learning has been closed in these channels: "
@@ -57,13 +67,15 @@ def learned_lines(results: Results, site: Site, channels: list[int]) -> tuple[ND
     return sensors[chosen], lines, basis
 
 
-def _periods(results: Results, site: Site) -> tuple[dict[str, int], dict[str, Figures], set[str]]:
+def _periods(
+    results: Results, revisions: list[Revision]
+) -> tuple[dict[str, int], dict[str, Figures], set[str]]:
     """By sensor, the revision that closed its last period, and the line that it has reported since.
 
     And the sensors whose baseline has changed since that period opened.
     """
-    revisions, closed_by, firsts = results.revisions(), dict[str, int](), dict[int, float]()
-    outdated, rebased = _rebased(_completed(revisions, results, site)), set[str]()
+    closed_by, firsts = dict[str, int](), dict[int, float]()
+    outdated, rebased = _rebased(revisions), set[str]()
     for closing in (each for each in revisions if each.learned):
         later = (each.round for each in revisions[closing.revision :] if each.round is not None)
         firsts[closing.revision] = next(later, math.inf)

@@ -257,7 +257,14 @@ def acted_s(event: Event, stop: int) -> float:
     )
 
 
+def is_dated(event: Event) -> bool:
+    """It belongs to the time of its readings. Its round says only when it was saved, as after a backlog."""
+    return (event.fed or event.kind == "drift") and not (event.action or event.late)
+
+
 def _lies_in(event: Event, rounds: range, start_s: float) -> bool:
+    if is_dated(event):
+        return seconds(event.time) >= start_s
     return event.round >= rounds.start or acted_s(event, rounds.start) >= start_s
 
 

@@ -13,8 +13,8 @@ from oddspan.api.intervals import RoundTime, intervals_s, seconds
 from oddspan.api.models import PLAYED_OUT, Event, Overview, Revision, Round
 from oddspan.api.periods import Rounds
 from oddspan.errors import UserError
-from oddspan.report.cases import ACTING_ROUNDS, Case, acted_s, at_the_end, cases
-from oddspan.report.fed import SideFacts, both_sides, fed_service
+from oddspan.report.cases import ACTING_ROUNDS, Case, acted_s, at_the_end, cases, is_dated
+from oddspan.report.fed import FED_SIDE, SideFacts, both_sides, fed_service
 from oddspan.report.listings import Listings
 from oddspan.report.losses import Losses
 from oddspan.report.service import Availability, Margins, RoundIntervals
@@ -49,7 +49,7 @@ class PeriodFacts:
     raised_later: int
     """The alarms that its late verdicts raised after its end, and that are not closed."""
     sides: list[SideFacts]
-    """The first has the `service` and the `losses`. A second is of the fed channels."""
+    """The first has the `service` and the `losses`. The fed channels beside a mesh come last."""
 
     @property
     def rounds(self) -> range:
@@ -118,30 +118,35 @@ def gather(results: Results, start: When | None, end: When | None) -> PeriodFact
     if site.fed_seconds:
         lacked, began = Losses(every, results.layout, fed=True), dict[int, str]()
         own = fed_service(results.fullest_fed(start, end), late, site.fed_seconds, lacked, listings, began)
-        fed = SideFacts(own, lacked, present.feed_standstill if present else None)
+        fed = SideFacts(own, lacked, present.feed_standstill if present else None, FED_SIDE)
         revisions = revisions if rounds.stop else []
         further = (n for n in sorted(began) if not revisions or n > revisions[-1].revision)
         revisions = revisions + [replace(every[n], round=stop - 1, time=began[n]) for n in further]
         if not revisions:
             raise UserError(_NO_ROUND)
-        mesh = sides[0] if rounds.stop else sides[0]._replace(service=Availability.without_rounds(own))
-        sides = both_sides(mesh, fed, revisions[0], every[-1] if is_latest else revisions[-1])
-        service = sides[0].service
+        if rounds.stop or not whole:
+            mesh = sides[0] if whole else sides[0]._replace(service=Availability.without_rounds(own))
+            sides = both_sides(mesh, fed, revisions[0], every[-1] if is_latest else revisions[-1])
+        else:  # A logger's file may reach far back, and that does not count against the mesh.
+            sides = [fed]
+        service, losses = sides[0].service, sides[0].losses
     if service.end_s <= service.start_s:
         raise UserError(_NO_ROUND)
 
     earlier = results.events(range(stop), open_in=max(0, rounds.start - ACTING_ROUNDS))
     events = [each for each in earlier if until_s is None or acted_s(each, stop) <= until_s]
     events = [each for each in events if rounds.stop or each.fed or each.action]
+    if not is_latest and (site.fed_seconds or any(each.drift for each in every)):
+        end_s = until_s or max(side.service.end_s for side in sides)
+        saved_later = results.events(range(stop, whole.stop))
+        events += (each for each in saved_later if is_dated(each) and seconds(each.time) < end_s)
     found = cases(events, rounds, selected, min(side.service.start_s for side in sides))
     now = results.alarms() if found and is_latest else ()
     later, late_times = (
         [] if is_latest else [*results.alarms(range(rounds.stop, whole.stop))],
         {x.time for x in late},
     )
-    drifts_s = [seconds(alarm.raised) for alarm in later if alarm.kind == "drift"]
     heard = sides[0].losses.last_heard, sides[-1].losses.last_heard
-    fed_s = [seconds(alarm.raised) for alarm in later if alarm.fed and not alarm.late]
     return PeriodFacts(
         site=site,
         selected=selected,
@@ -157,8 +162,7 @@ def gather(results: Results, start: When | None, end: When | None) -> PeriodFact
         cases=at_the_end(found, now, listings, heard, losses.roster(revisions[-1].revision)),
         exceedances=results.exceedances(start, end),
         late=late,
-        raised_later=sum(alarm.late and alarm.raised in late_times for alarm in later)
-        + sum(service.start_s <= each < (until_s or service.end_s) for each in drifts_s + fed_s),
+        raised_later=sum(alarm.late and alarm.raised in late_times for alarm in later),
         sides=sides,
     )
 

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable, Iterator
 from dataclasses import replace
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
 import numpy as np
 from numpy.typing import ArrayLike
@@ -12,6 +12,8 @@ from oddspan.report.listings import Listings
 from oddspan.report.losses import Losses
 from oddspan.report.service import Availability, Margins, RoundIntervals
 from oddspan.results import Results
+
+FED_SIDE: Final = "the fed channels"
 
 
 class SideFacts(NamedTuple):
@@ -78,4 +80,4 @@ def both_sides(mesh: SideFacts, fed: SideFacts, first: Revision, last: Revision)
         own = Availability.without_rounds(mesh.service)
     else:
         return [mesh]
-    return [mesh._replace(name="the mesh"), fed._replace(service=own, name="the fed channels")]
+    return [mesh._replace(name="the mesh"), fed._replace(service=own)]

@@ -17,7 +17,7 @@ from oddspan.exceedances.rule import WIDE
 from oddspan.report.cases import Case, works_in
 from oddspan.report.drifts import drift_plot
 from oddspan.report.facts import gather
-from oddspan.report.fed import last_histograms
+from oddspan.report.fed import FED_SIDE, last_histograms
 from oddspan.report.late import late_runs
 from oddspan.report.listings import thresholds_beyond
 from oddspan.report.pasts import pasts
@@ -60,8 +60,8 @@ def report(results: Results, start: When | None = None, end: When | None = None)
         return trend_plot(case, rounds, own, facts.revisions, site, usual_s)
 
     histograms = results.histograms(range(max(facts.judged.start, in_force.round or 0), facts.judged.stop))
-    if facts.sides[1:]:
-        histograms = chain(histograms, last_histograms(results, facts.sides[1].losses.last_heard))
+    if facts.sides[-1].name == FED_SIDE:
+        histograms = chain(histograms, last_histograms(results, facts.sides[-1].losses.last_heard))
     late = late_runs(facts.late)
     return _template().render(
         facts=facts,

@@ -58,7 +58,7 @@ def files_with(
     ):
         table, kind, kept = table_of(channel.name), f"{FITTED_TO}{are} values", []
         remark = kind + f" (baselines {_checksum(site, index):08x})" * (are != "raw")
-        if best:
+        if best and best.threshold_steps is not None:
             table[own_key(table, "k")] = best.k
             table[own_key(table, "threshold")] = tomlkit.value(channel.in_units(best.threshold_steps))
         for limit in channel.limits:

@@ -31,7 +31,8 @@ class SavedMedians(NamedTuple):
 
 class SavedAdvice(NamedTuple):
     k: int
-    threshold_steps: int
+    threshold_steps: int | None
+    """None if the channel has none, and no rounds show that any is safe."""
     odd: list[int]
     by_medians_steps: int
     by_rounds_steps: int | None
@@ -58,9 +59,8 @@ def tune_saved(
     columns, by_medians = odd_and_healthy(site, index, distance_table(steps[counts > k], k), is_sound)
     odd = sensors[np.array(columns, np.int64)].tolist()
     known, bounded = (each / channel.resolution for each in _lasting(listed, odd, top, site.alarms.on_rounds))
-    threshold = threshold_above(max(by_medians, known, bounded), channel.resolution)
-    if not bounded:
-        threshold = max(threshold, channel.threshold_steps or 0)
+    least = threshold_above(max(by_medians, known, bounded), channel.resolution)
+    threshold = least if bounded else channel.threshold_steps and max(least, channel.threshold_steps)
     return SavedAdvice(k, threshold, odd, round(by_medians), round(bounded) or None)
 
 

@@ -140,9 +140,10 @@ def sample_rounds(site: Site, wanted: int | None = None, within: range | None = 
     return [within[at] for at in np.arange(count) + skipped[np.arange(count) * stretches // count]]
 
 
-def slowest_pace(site: Site) -> int:
-    """The most rounds between a sensor's readings. A delay counts readings, not rounds."""
-    return max((pace for *_, pace in slow_stretches(site)), default=1)
+def slowest_pace(site: Site) -> float:
+    """The longest time between a sensor's readings on either side, in rounds. A delay counts readings."""
+    paces = ((side, max((pace for *_, pace in slow_stretches(side)), default=1)) for side in site.sides)
+    return max(side.interval_s * pace for side, pace in paces) / site.interval_s
 
 
 def delays_within(site: Site, rounds: int, longest_s: float) -> list[int]:
