@@ -179,3 +179,27 @@ def test_a_held_column_gets_its_line_s_thermometer_when_it_is_read_again(begin, 
     bench.save()
     bench.revise(wired_site(tmp_path / "new", 9, more=more + '{T = ["H1", "H9"]}', columns={"per_kelvin": 5}))
     assert judged(bench) == [601, 609]
+
+
+def test_a_nan_blanks_no_number_whose_exponent_has_three_digits(begin):
+    bench, _ = begin("mqtt://broker/#", connects=False)
+    bench.hear(
+        ("pier", f'{{"time": "{TIME}", "H1": 6.010000E+002, "H2": NaN, "H3": 1.0e+999, "H4": -6E002}}')
+    )
+    assert judged(bench) == [601, -600]
+
+
+@pytest.mark.parametrize(("listed", "wanted"), [("H9", [601]), ("H*", [601]), ("other", [601, 5000])])
+def test_what_a_source_s_ignore_had_listed_is_passed_over_though_it_is_read_later(
+    begin, path, tmp_path, listed, wanted
+):
+    more = f'[sources.pier]\npaths = "{path}"\nignore = ["{listed}"]\n'
+    bench, logger = begin(more=more + source("deck", "#", 'ignore = ["H9"]'), connects=False)
+    append(path, f"time,H1,H9\n{logger.stamp(0)},600,\n")
+    bench.run(50)
+    bench.revise(wired_site(tmp_path / "revised", 9, more=more), dated=True)
+    append(path, f"{logger.stamp(1)},601,5000\n")
+    for _ in range(2):
+        bench.run(20)
+        bench.save()
+    assert sorted({x for each, _ in bench.saved for x in readings(each)}) == [600, *wanted]

@@ -506,3 +506,28 @@ def test_new_lines_of_autumn_s_hours_wait_for_those_that_are_being_mended(
     bench.run(100)
     found = {(each.time_ms / 1000 - AUTUMN_S) / 600: readings(each) for each in bench.verdicts()}
     assert found == {record: logger.values(record) for record in range(20)} and "kept" not in bench.warning
+
+
+@pytest.mark.parametrize("form", ["csv", "json"])
+def test_a_declared_source_s_milliseconds_are_read_while_they_look_like_a_cut_time(begin, path, form):
+    more = f'[sources.pier]\npaths = "{path}"\nformat = "{form}"'
+    bench, logger = begin(at=8, start_s=1_801_799_900, more=more)
+    line = {"csv": "{},600\n", "json": '{{"time": {}, "H1": 600}}\n'}[form]
+    times_ms = [1000 * (logger.start_s + 30 * n) for n in range(8)]
+    append(path, "time,H1\n" * (form == "csv") + "".join(map(line.format, times_ms)))
+    assert [each.time_ms for each in bench.run(30) if each.covered] == times_ms and not bench.warning
+
+
+@pytest.mark.parametrize("again", ["the same line", "another value"])
+def test_a_time_that_stands_twice_in_autumn_s_first_hour_moves_no_later_line(begin, path, again):
+    start_s = datetime(2027, 10, 30, 23, 50, tzinfo=UTC).timestamp()
+    bench, _ = begin(
+        at=140, round_seconds=60, start_s=start_s, more='[readings]\ntime_zone = "Europe/Berlin"'
+    )
+    local = (datetime.fromtimestamp(start_s + 60 * n, ZoneInfo("Europe/Berlin")) for n in range(140))
+    lines = [f"{at:%F %T},{600 + n}\n" for n, at in enumerate(local)]
+    lines.insert(21, lines[20] if again == "the same line" else lines[20].replace("620", "619"))
+    append(path, "time,H1\n" + "".join(lines))
+    bench.run(200)
+    bench.save()
+    assert [*map(readings, bench.rounds[:140])] == [[600 + n] for n in range(140)]

@@ -149,3 +149,32 @@ def test_a_record_that_is_too_large_to_be_a_reading_hides_no_peak(begin, path, a
     bench.run(20)
     append(path, table(logger, [(n, {35: 912, at_s: beyond}.get(n, 600)) for n in range(1, 61)]))
     assert peaks(bench.run(200)) == [(1, [912])]
+
+
+@pytest.mark.parametrize("at_once", [False, True])
+@pytest.mark.parametrize("times_s", [(-5, 10), (-10, 5)])
+@pytest.mark.parametrize(("celsius", "second"), [(30, 610), (-10, 710)])
+def test_a_further_record_of_a_round_goes_by_its_own_temperature(
+    begin, path, at_once, times_s, celsius, second
+):
+    bench, logger = begin(at=1, more="high = 680", columns={"per_kelvin": 5})
+    head = "time,sensor,value,temperature\n"
+    append(path, head + "".join(f"{logger.stamp(-1)},H{n},650,10\n" for n in range(1, 9)))
+    bench.run()
+    for at_s in times_s:
+        value, warmth = (600, 10) if abs(at_s) == 5 else (second, celsius)
+        append(path, f"{logger.stamp(at_s / 30)},H1,{value + 5 * warmth},{warmth}\n")
+        if not at_once:
+            bench.run()
+    for _ in range(2):
+        bench.run(100)
+    assert {x for each in bench.verdicts() for x in readings(each)} == {600, second}
+
+
+def test_a_fast_logger_s_peak_is_the_highest_under_each_record_s_own_temperature(begin, path):
+    bench, logger = begin(at=1, more="high = 680", columns={"per_kelvin": 5})
+    append(path, f"time,H1,temperature\n{logger.stamp(0)},650,10\n")
+    bench.run(20)
+    rows = ({3: (800, 40), 7: (650, -10)}.get(n, (650, 10)) for n in range(1, 14))
+    append(path, "".join(f"{logger.stamp(n / 30)},{x},{y}\n" for n, (x, y) in enumerate(rows, 1)))
+    assert peaks(bench.run(200)) == [(0, [700])]

@@ -2,13 +2,19 @@
 
 import os
 import time
+from contextlib import closing
 
 import pytest
 
-from harness.feeds import Fed, Logger, append, readings, wired_site
+from harness.feeds import Bench, Fed, Logger, append, readings, wired_site
 from harness.processes import oddspan, until
+from harness.sites import random_site
+from harness.two_sides import PierLogger, add_fed_channel
+from oddspan.feed.recovery import Loss
 from oddspan.log.values import values_of
 from oddspan.protocol.kept import KeptRevisions
+from oddspan.site.history import History
+from oddspan.site.load import load_site
 
 
 class Pier:
@@ -213,3 +219,18 @@ def test_one_command_brings_back_what_a_real_restore_has_lost(processes, tmp_pat
     top = verdict["channels"]["strain"]["top"][0]
     assert top["value"] == logger.values(record)[logger.names.index(top["sensor"])] - 200
     assert "knows of no lost revision" in oddspan("recover-revisions", fed.data, "--to", fed.url).stdout
+
+
+def test_a_restore_from_before_the_fed_side_is_a_loss_of_revisions(tmp_path):
+    mesh = History.begin(random_site(folder := tmp_path / "site", "disc", 12, rounds=3))
+    add_fed_channel(folder)
+    logger = PierLogger(site := load_site(folder), 1_805_961_600)
+    with closing(Bench(tmp_path / "feed", site, now_s=logger.start_s)) as bench:
+        bench.history = mesh.of_feed
+        assert not bench.feed.follow(bench.history, bench.voice, bench.now_s) and not bench.feed.standstill
+        backup, bench.history = bench.backup(), mesh.then(mesh.draft(site.files)).of_feed
+        append(logger.path, logger.header + logger.lines([0]))
+        assert bench.run(5)
+        bench.restore(backup)
+        bench.feed.follow(bench.history, bench.voice, bench.now_s)
+        assert bench.lacks_revisions and bench.spool.recall("loss", Loss).lost[0].number == 1

@@ -28,6 +28,9 @@ FIELDS: Final = "place, opened_s, touched_s, covered, doubted, unheard, labels, 
 _STORED: Final = np.dtype([("offset_s", "<f4"), ("value", "<f8")])
 """A sensor's record, and how long after the round's time it was taken. Both are NaN without one."""
 _CELL: Final = np.dtype([*_STORED.descr, ("label", "<u2")])
+_OF_A_CELL: Final = ["offset_s", "value", "label"]
+_RECORD: Final = np.dtype([*_CELL.descr, ("celsius", "<f8")])
+"""With the temperature of its own time, if that is known."""
 _NO_RECORD: Final = np.array((np.nan, np.nan, 0), _CELL)
 
 Cells = NDArray[np.void]
@@ -47,6 +50,8 @@ class Taken(NamedTuple):
     """Of their units, as `Units` codes them."""
     blanked: NDArray[np.float64]
     """Each value that its revision has made no reading, and NaN for all others."""
+    celsius: NDArray[np.float64]
+    """The temperature that came with each reading, if any. A round's further records may differ in that."""
 
     def only(self, chosen: Chosen) -> "Taken":
         return self if chosen.all() else Taken._make(each[chosen] for each in self)
@@ -91,8 +96,7 @@ class _Arrivals(NamedTuple):
     """Its time is not that of the one before."""
 
     def cells_in(self, rounds: list[OpenRound], layer: int) -> Cells:
-        found: Cells = np.array([each.cells[:, layer] for each in rounds])[self.rows, self.sensors]
-        return found
+        return _records_of(np.array([each.cells for each in rounds])[self.rows, self.sensors], layer)
 
     def by_round(self, rounds: list[OpenRound], chosen: Chosen) -> Iterator[tuple[int, Chosen]]:
         """Each place that has any of those, with its own."""
@@ -129,7 +133,7 @@ class RoundRecords:
         self.latest_us = np.zeros(self.width, np.int64)
         """By column, the time of its latest record."""
         self._last_us = np.zeros((len(Layer), self.width), np.int64)
-        self._resolutions = self.spread(site.resolutions(np.arange(site.sensors)))
+        *_, self._per_kelvin, self._resolutions = map(self.spread, site.gauging(np.arange(site.sensors)))
 
     def spread(self, by_number: NDArray[_Each]) -> NDArray[_Each]:
         by_column = np.zeros(self.width, by_number.dtype)
@@ -158,9 +162,9 @@ class RoundRecords:
             state.phase_us = 1000 * int(phases[counts.argmax()])
         if layer == Layer.READINGS:
             np.maximum.at(self.latest_us, sensors, times)
-        places, new = self.timeline.rounds(times), np.zeros(len(times), _CELL)
+        places, new = self.timeline.rounds(times), np.zeros(len(times), _RECORD)
         new["offset_s"] = self.timeline.offsets(times) / SECOND_US
-        new["value"], new["label"] = taken.values, taken.labels
+        new["value"], new["label"], new["celsius"] = taken.values, taken.labels, taken.celsius
         self._keep_blanked(taken, places)
         own, rows = np.unique(places, return_inverse=True)
         self.stirred.update(own.tolist())
@@ -189,7 +193,9 @@ class RoundRecords:
         """
         taken, places = came.cells_in(rounds, Layer.READINGS), np.array([x.place for x in rounds])[came.rows]
         for records in before, came.new:
-            left = np.abs(records["value"] - taken["value"]) > 0
+            gaps = np.abs(records["value"] - taken["value"])
+            has_own_warmth = (self._per_kelvin[came.sensors] != 0) & ~np.isnan(records["celsius"])
+            left = (gaps > 0) | ((gaps == 0) & has_own_warmth & (records["offset_s"] != taken["offset_s"]))
             unlike = np.flatnonzero(left & (records["label"] != taken["label"]))
             ours, theirs = (
                 takers(places[unlike], came.sensors[unlike], x["label"][unlike]) for x in (records, taken)
@@ -197,7 +203,7 @@ class RoundRecords:
             left[unlike] = ours == theirs
             for place, own in came.by_round(rounds, left):
                 extremes.widen(
-                    self._spool.db, place, self.width, came.sensors[own], records["value"][own], now_s
+                    self._spool.db, place, self._per_kelvin, came.sensors[own], records[own], now_s
                 )
 
     def _keep_blanked(self, taken: Taken, places: NDArray[np.int64]) -> None:
@@ -213,15 +219,15 @@ class RoundRecords:
         rows = np.array(self._spool.db.execute(sql, (self._state.head or 0,)).fetchall(), "i8,i8,f8,u2")
         numbers = self.spread(np.arange(len(self.columns)) + 1) - 1
         times, columns, values, labels = (rows[f"f{n}"][numbers[rows["f1"]] >= 0] for n in range(4))
-        return Taken(times, numbers[columns], values, labels, values)
+        return Taken(times, numbers[columns], values, labels, values, np.full_like(values, np.nan))
 
     def _set_aside(self, rounds: list[OpenRound], layer: int, came: _Arrivals, now_s: float) -> None:
         """Files the values that lose their round to one of another time, as rivals or as spares."""
         rows, sensors, new, *_ = came
         count, db = self.width, self._spool.db
-        stored = np.array([each.cells[:, layer] for each in rounds]).ravel()
         held = np.unique(cells := rows * count + sensors)
-        cells, records = np.r_[held, cells], np.concatenate([stored[held], new])
+        stored = _records_of(np.concatenate([each.cells for each in rounds])[held], layer)
+        cells, records = np.r_[held, cells], np.concatenate([stored, new])
         behind, apart = (np.r_[np.zeros(len(held), bool), each] for each in (came.behind, came.apart))
         remoteness = _remoteness(records)
         remoteness[: len(held)][np.concatenate([_fixed(each, layer) for each in rounds])[held]] = -1
@@ -249,7 +255,7 @@ class RoundRecords:
         best = order[np.diff(rows[order] * self.width + sensors[order], prepend=-1) > 0]
         at = rows[best], sensors[best]
         best = best[(_remoteness(new[best]) < _remoteness(table[at])) & ~fixed[at]]
-        table[rows[best], sensors[best]] = new[best]
+        table[rows[best], sensors[best]] = new[best][_OF_A_CELL]
         behind = np.zeros_like(fixed)
         behind[rows[best], sensors[best]] = came.behind[best] & (layer == Layer.READINGS)
         kept = table[rows, sensors]
@@ -317,9 +323,17 @@ class RoundRecords:
         peaks = "peaks INDEXED BY with_extremes"
         spent = "WHERE extremes != x'' AND came_s IS NULL AND place NOT IN (SELECT place FROM unlisted) AND"
         tables += [f"{peaks} {spent} run = x'' AND"]
-        updates = f"{sql} AND", f"UPDATE {peaks} SET extremes = x'' {spent} run != x'' AND"
+        updates = f"{sql} AND", f"UPDATE {peaks} SET extremes = x'', celsius = x'' {spent} run != x'' AND"
         for each in *updates, *(f"DELETE FROM {table}" for table in tables):
             self._spool.db.execute(f"{each} place < ?", ((self._state.head or 0) - kept,))
+
+
+def _records_of(cells: Cells, layer: int) -> Cells:
+    """From cells by layer."""
+    records, warmths = np.zeros(len(cells), _RECORD), cells[:, Layer.TEMPERATURES]
+    records[_OF_A_CELL] = cells[:, layer]
+    records["celsius"] = np.where(warmths["offset_s"] == records["offset_s"], warmths["value"], np.nan)
+    return records
 
 
 def _fixed(this: OpenRound, layer: int) -> Chosen:

@@ -1,6 +1,7 @@
 """Each sensor's lowest and highest value among the records that their round has not taken.
 
-They are raw, as the round's own records are, so they mean the same whenever its temperatures come.
+They are raw, as the round's own records are. Each keeps the temperature that came with it. One that had none
+goes by its round's, whenever that comes.
 """
 
 import sqlite3
@@ -26,24 +27,41 @@ def unpack_sides(body: bytes, width: int) -> Sides:
     return sides
 
 
-def extremes_at(db: sqlite3.Connection, place: int, width: int) -> Sides:
-    (body,) = db.execute("SELECT extremes FROM peaks WHERE place = ?", (place,)).fetchone() or (b"",)
-    return unpack_sides(body, width)
+def extremes_at(db: sqlite3.Connection, place: int, width: int) -> tuple[Sides, Sides]:
+    """The values, and their own temperatures."""
+    row = db.execute("SELECT extremes, celsius FROM peaks WHERE place = ?", (place,)).fetchone() or (b"", b"")
+    return unpack_sides(row[0], width), unpack_sides(row[1], width)
 
 
 def widen(
     db: sqlite3.Connection,
     place: int,
-    width: int,
+    per_kelvin: NDArray[np.float64],
     columns: NDArray[np.int64],
-    values: NDArray[np.float64],
+    records: NDArray[np.void],
     now_s: float,
 ) -> None:
-    sides = extremes_at(db, place, width)
-    before = sides.copy()
-    np.fmin.at(sides[0], columns, values)
-    np.fmax.at(sides[1], columns, values)
-    if not np.array_equal(sides, before, equal_nan=True):
-        sql = "INSERT INTO peaks (place, came_s, extremes) VALUES (?1, ?2, ?3) ON CONFLICT (place)"
-        sql += " DO UPDATE SET came_s = coalesce(came_s, ?2), extremes = ?3"
-        db.execute(sql, (place, now_s, pack_sides(sides)))
+    """`per_kelvin` goes by column, and says which of a sensor's records lies furthest out."""
+    values, celsius = extremes_at(db, place, len(per_kelvin))
+    # A record without a temperature is ranked as if it had that of the sensor's others.
+    usual = np.fmax(celsius[0], celsius[1])
+    np.fmax.at(usual, columns, records["celsius"])
+
+    def rank(own: NDArray[np.float64], warmth: NDArray[np.float64], whose: NDArray[np.int64]) -> Sides:
+        warmth = np.nan_to_num(np.where(np.isnan(warmth), usual[whose], warmth))
+        return np.asarray(own - per_kelvin[whose] * warmth)
+
+    ranks, is_wider = rank(records["value"], records["celsius"], columns), False
+    for side, sign in enumerate((-1, 1)):
+        before = sign * rank(values[side], celsius[side], np.arange(len(per_kelvin)))
+        furthest = before.copy()
+        np.fmax.at(furthest, columns, sign * ranks)
+        if (new := (sign * ranks == furthest[columns]) & (furthest != before)[columns]).any():
+            values[side, columns[new]] = records["value"][new]
+            celsius[side, columns[new]], is_wider = records["celsius"][new], True
+    if is_wider:
+        sql = (
+            "INSERT INTO peaks (place, came_s, extremes, celsius) VALUES (?1, ?2, ?3, ?4) ON CONFLICT (place)"
+        )
+        sql += " DO UPDATE SET came_s = coalesce(came_s, ?2), extremes = ?3, celsius = ?4"
+        db.execute(sql, (place, now_s, pack_sides(values), pack_sides(celsius)))

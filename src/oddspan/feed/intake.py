@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from oddspan.errors import UserError
 from oddspan.feed.ahead import AheadRecords
 from oddspan.feed.cells import Taken
-from oddspan.feed.layout import Fault, Outlet, Row
+from oddspan.feed.layout import Fault, Outlet, Row, was_ignored
 from oddspan.feed.notices import Notices
 from oddspan.feed.revision_intervals import RevisionIntervals
 from oddspan.feed.rosters import LiveRoster
@@ -82,7 +82,7 @@ class RowIntake:
             terms = self._terms_of(cells, revisions)
         causes, misfits = [*self._causes], np.flatnonzero(kept & (terms["cause"] > 0))
         held, kept[misfits] = {cell: causes[terms["cause"][cell]] for cell in misfits.tolist()}, False
-        taken = Taken(times, terms["sensor"], values, terms["label"], values)
+        taken = Taken(times, terms["sensor"], values, terms["label"], values, np.full_like(values, np.nan))
         taken = self._in_range(taken, kept & (terms["layer"] == Layer.READINGS))
         for cell, cause in doubts.items():
             # Outside the range, a marker is no reading in any case.
@@ -93,6 +93,7 @@ class RowIntake:
         for cell, cause in held.items():
             subjects = frozenset([self._roster.names[terms["sensor"][cell]]])
             faults.append((int(lines[cell]), Fault(cause, (outlets[cells[cell]].column,), subjects)))
+        _pair_temperatures(taken, kept & (terms["layer"] == Layer.TEMPERATURES), lines)
         return [*self._deliveries(taken, kept, terms["way"])], faults
 
     def _terms_of(self, cells: Ints, revisions: Ints) -> NDArray[np.void]:
@@ -108,7 +109,12 @@ class RowIntake:
     def _term(self, outlet: Outlet, revision: int) -> tuple[int, ...]:
         way = self._ways.setdefault((outlet.layer, outlet.late_s), len(self._ways))
         code, cause = self._intervals.units.code(outlet.label), _UNCHECKED if unit_of(outlet.label) else 0
-        return self._roster.bearer(outlet.bearers, revision), way, outlet.layer, code, cause
+        sensor = self._roster.bearer(outlet.bearers, revision)
+        if self._roster.is_yet_to_come(sensor, revision) and was_ignored(
+            outlet, self._intervals.sites[revision]
+        ):
+            sensor = -1
+        return sensor, way, outlet.layer, code, cause
 
     def _in_range(self, taken: Taken, readings: NDArray[np.bool_]) -> Taken:
         values = plausible(taken.values)
@@ -140,3 +146,14 @@ class RowIntake:
         except UserError as error:
             return self._causes.setdefault(str(error).removeprefix(f"{Path()}: "), len(self._causes))
         return 0
+
+
+def _pair_temperatures(taken: Taken, is_warmth: NDArray[np.bool_], lines: Ints) -> None:
+    """Gives each reading its sensor's temperature from the same line, or else of the same time."""
+    if not (is_warmth := is_warmth & ~np.isnan(taken.values)).any():
+        return
+    for groups in np.unique(taken.times, return_inverse=True)[1], lines:
+        keys = groups * (taken.sensors.max() + 2) + taken.sensors + 1
+        known, firsts = np.unique(keys[is_warmth], return_index=True)
+        places = np.minimum(np.searchsorted(known, keys), len(known) - 1)
+        np.copyto(taken.celsius, taken.values[is_warmth][firsts][places], where=known[places] == keys)

@@ -16,6 +16,7 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from oddspan.errors import UserError
+from oddspan.feed.habits import Habits
 from oddspan.feed.meanings import Cell, HabitsOf, Moment, NumberReader, TimeReader, as_compared
 from oddspan.feed.rosters import Bearers, LiveRoster
 from oddspan.feed.spool import Layer
@@ -33,7 +34,7 @@ from oddspan.readings.units import (
     units_among,
 )
 from oddspan.settings.schema import SLOTS_PER_SECOND, Declaration, ReadingsSettings, how_to_add, how_to_set
-from oddspan.site.model import on_the_mesh
+from oddspan.site.model import Site, on_the_mesh
 
 KEPT_PLANS: Final = 1 << 17
 NEAR: Final = 10
@@ -57,6 +58,9 @@ class Outlet(NamedTuple):
     label: str
     """Of its unit."""
     late_s: float | None
+    source: str = ""
+    spellings: tuple[str, ...] = ()
+    """By any of which that source's `ignore` may have passed it over."""
 
 
 class Fault(NamedTuple):
@@ -124,7 +128,7 @@ class ColumnLayout:
         named = [n for n in self.clock if role(self.headings[n]) != "half"]
         label = [x for n in named for x in (self.headings[n], *units_among(self._under(n), stated)[:1]) if x]
         self._times = TimeReader(
-            stated, usual, label, roster.site.round_slots * SECOND_US // SLOTS_PER_SECOND
+            declared, usual, label, roster.site.round_slots * SECOND_US // SLOTS_PER_SECOND
         )
         numbers = [x for x in stated.missing or () if not isinstance(x, str)]
         own_markers = [FP2_LIMIT, -FP2_LIMIT, LONG_NAN] * bool(header.logger)
@@ -221,7 +225,9 @@ class ColumnLayout:
         if layer == Layer.TEMPERATURES:
             return self._add_warmth(plan, column, bearers, labels)
         label = self._label(column, labels)
-        plan.outlets.extend(Outlet(column, layer, x, label, declared.late_seconds) for x in bearers)
+        spellings = (*_spellings(names), *(self._roster.names[each[0][0]] for each in found))
+        own_terms = label, declared.late_seconds, declared.name, spellings
+        plan.outlets.extend(Outlet(column, layer, x, *own_terms) for x in bearers)
 
     def _bearers(self, found: list[int]) -> Bearers:
         """A sensor with a shorter name has the logger's earlier records only if this logger has fed it."""
@@ -252,7 +258,7 @@ class ColumnLayout:
     def _leave(self, plan: _Plan, column: int, names: list[str], is_a_sensor: bool = False) -> None:
         """A column or a name that is no sensor's."""
         name = names[-1]
-        if any(map(self.ignores, [*names, name.rpartition(" (")[0] or name, re.split(r"[.\[]", name)[0]])):
+        if any(map(self.ignores, _spellings(names))):
             return
         hint = ""
         if self.value is None and self.sensor is not None and not is_a_sensor:
@@ -353,7 +359,9 @@ class ColumnLayout:
             cold = {(Layer.TEMPERATURES, x.bearers) for x in outlets if x.column in wanted}
             outlets = [x for x in outlets if x.column in wanted or (x.layer, x.bearers) in cold]
             found = [x for x in found if x.columns[0] in wanted]
-        values, doubts = self.numbers.read([cells[x.column] for x in outlets], habits)
+        values, doubts = self.numbers.read(
+            [cells[x.column] for x in outlets], Habits if self.declared.name else habits
+        )
         if not self._missing.isdisjoint(values):
             values = [np.nan if each in self._missing else each for each in values]
         if not self._doubted.isdisjoint(values):
@@ -383,6 +391,17 @@ def is_ruled_out(declared: Declaration, roster: LiveRoster, cells: dict[str, Cel
             return True
     name = cells.get(declared.sensor_column or "") if declared.sensor_column else None
     return name is not None and _is_passed_over(declared, roster, str(name).strip())
+
+
+def _spellings(names: list[str]) -> list[str]:
+    """With the last one less its unit, and less its inner keys."""
+    return [*names, names[-1].rpartition(" (")[0] or names[-1], re.split(r"[.\[]", names[-1])[0]]
+
+
+def was_ignored(outlet: Outlet, site: Site) -> bool:
+    """Whether its source has passed it over under that revision, which lacked its sensor."""
+    own = (each.stated for each in site.settings.sources if each.name == outlet.source)
+    return any(_ignores(stated, site.settings.readings, x) for stated in own for x in outlet.spellings)
 
 
 def _ignores(stated: ReadingsSettings, site: ReadingsSettings, name: str) -> bool:

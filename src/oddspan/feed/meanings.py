@@ -23,7 +23,7 @@ from oddspan.readings.dates import proved_order
 from oddspan.readings.numerals import SET_MARK, BadNumber, Numerals, is_number
 from oddspan.readings.text import shown
 from oddspan.readings.times import SECOND_US, BadStamp, as_us, zone_of
-from oddspan.settings.schema import DATE_ORDERS, ReadingsSettings, how_to_set
+from oddspan.settings.schema import DATE_ORDERS, JSON_FORMATS, Declaration, ReadingsSettings, how_to_set
 
 UNSET_US: Final = 10**15
 """September 2001. A clock that has not been set counts from 1970, 1980 or 2000."""
@@ -133,13 +133,32 @@ def _zoned(cell: str) -> Moment | None:
     return None
 
 
+def _require_uncut(whole: str, came_us: int, habits: Habits, records: int) -> None:
+    """In a table, the start of a time that runs into the next line's can pass for one in a finer unit.
+
+    True times look so for half an hour in 116 days. So even a declared source's unit is learned.
+    """
+    now_s, unit = (came_us + AHEAD_US) // SECOND_US, _UNIX_UNITS[len(whole)]
+    may_be_joined = any(
+        int(whole[:-size].ljust(size, "0")) <= int(whole[-size:]) <= now_s * 10 ** (size - 10)
+        for size in range(10, len(whole), 3)
+    )
+    if not may_be_joined:
+        habits.see("time_format", unit, records)
+    elif habits.time_format != unit:
+        cure = f"if it is not, {how_to_set(time_format=unit)}"
+        raise BadStamp(0, f"may be a cut time that is joined to the next line's; {cure}")
+
+
 class TimeReader:
     """`label` has the heading and the unit of the time, which may name a zone."""
 
     def __init__(
-        self, stated: ReadingsSettings, usual: ReadingsSettings, label: list[str], step_us: int
+        self, declared: Declaration, usual: ReadingsSettings, label: list[str], step_us: int
     ) -> None:
-        self._stated, self._usual, self._label, self._step_us = stated, usual, label, step_us
+        self._stated = stated = declared.stated
+        self._usual, self._label, self._step_us = usual, label, step_us
+        self._learns_dates, self._may_be_cut = not declared.name, declared.format not in JSON_FORMATS
         self._is_plain = not (stated.time_format or stated.start_time)
         self._dated = lru_cache(KEPT_CELLS)(self._by_file_reader)
 
@@ -157,6 +176,7 @@ class TimeReader:
             return zoned
         if self._is_plain and _UNIX.fullmatch(cell):
             return self._unix(cell, came_us, habits, records)
+        habits = habits if self._learns_dates else Habits
         try:
             moment, proved = self._dated(cell, self._stated.date_order)
         except BadStamp:
@@ -169,18 +189,9 @@ class TimeReader:
         return moment
 
     def _unix(self, cell: str, came_us: int, habits: HabitsOf, records: int) -> Moment:
-        """The start of a time that runs into the next line's can pass for one in a finer unit."""
         whole, _, fraction = cell.partition(".")
-        now_s = (came_us + AHEAD_US) // SECOND_US
-        may_be_joined = any(
-            int(whole[:-size].ljust(size, "0")) <= int(whole[-size:]) <= now_s * 10 ** (size - 10)
-            for size in range(10, len(whole), 3)
-        )
-        if not may_be_joined:
-            habits().see("time_format", _UNIX_UNITS[len(whole)], records)
-        elif habits().time_format != _UNIX_UNITS[len(whole)]:
-            cure = f"if it is not, {how_to_set(time_format=_UNIX_UNITS[len(whole)])}"
-            raise BadStamp(0, f"may be a cut time that is joined to the next line's; {cure}")
+        if self._may_be_cut:
+            _require_uncut(whole, came_us, habits(), records)
         return Moment(time_us := int(f"{whole}{fraction}000000"[:16]), time_us)
 
     def _by_file_reader(self, cell: str, order: str | None) -> tuple[Moment, str | None]:

@@ -1,5 +1,6 @@
 """A JSON message as rows, each under a header of its keys. A nested key is spelt as JMESPath does."""
 
+import math
 import re
 from collections.abc import Callable, Iterator
 from functools import cache
@@ -19,7 +20,7 @@ from oddspan.settings.schema import Declaration
 TOPIC: Final = "_topic"
 """Under this key, expressions find the levels of the message's topic, or of its file's path."""
 _NOT_FINITE: Final = re.compile(
-    r'("(?:[^"\\]|\\.)*+")|(?<=[:,\[\s])[-+]?(?:nan(?:\(\w*\))?|inf(?:inity)?|[\d.]+e\+?\d{3,})(?=\s*[,}\]])',
+    r'("(?:[^"\\]|\\.)*+")|(?<=[:,\[\s])[-+]?(?:nan(?:\(\w*\))?|inf(?:inity)?|\d+\.?\d*e\+?\d{3,})(?=\s*[,}\]])',
     re.I,
 )
 """Python, C and many loggers write these, though JSON lacks them."""
@@ -35,7 +36,7 @@ def documents(text: str) -> list[Any]:
         try:
             document = msgspec.json.decode(text)
         except msgspec.DecodeError:
-            document = msgspec.json.decode(_NOT_FINITE.sub(lambda found: found[1] or "null", text))
+            document = msgspec.json.decode(_NOT_FINITE.sub(_as_json, text))
         # The decoder keeps only the last of equal keys, and each key has a colon.
         is_whole = msgspec.json.encode(document).count(b":") >= text.count(":")
         return [document if is_whole else UserError(f"{shown(text)} has a key twice in one object")]
@@ -44,6 +45,12 @@ def documents(text: str) -> list[Any]:
         if len(lines) > 1 and any(line[:1] + line[-1:] in ("{}", "[]") for line in lines):
             return [each for line in lines if line not in "[]" for each in documents(line)]
         return [UserError(f"{shown(text)} is not JSON: {error}")]
+
+
+def _as_json(found: re.Match[str]) -> str:
+    """A string stays, and so does a number whose long exponent is only padded."""
+    is_finite = found[0][-1].isdigit() and math.isfinite(float(found[0]))
+    return found[0] if found[1] or is_finite else "null"
 
 
 def records_in(document: Any, declared: Declaration) -> list[Record | UserError]:

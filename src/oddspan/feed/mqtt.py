@@ -69,12 +69,16 @@ def mqtt_sources(
         sessions = [_session(spool, *key, given, name) for key, (_, name) in topics.items()]
         for session, key in zip(sessions, topics, strict=True):
             session.declared = wiring.names_at(*key)
+        # To end a former session under a name in use would end that one. 0.5.0 could leave such twins.
+        in_use = {(each.name, _broker(each)[1:3]) for each in sessions}
+        former = [x for x in spool.state.sessions if (x.name, _broker(x)[1:3]) not in in_use]
+        spool.state.sessions = [*former, *sessions]
     sources = [
         MqttSource(broker, session, _narrower(session, sessions), wiring, passwords, spool, notices, wake)
         for session, broker in zip(sessions, given.values(), strict=True)
     ]
     successors, every = [*sources], spool.state.sessions
-    for session in (each for each in every if each not in sessions):
+    for session in former:
         old, others = _broker(session), _narrower(session, every)
         if same := next((each for each in given.values() if each[:3] == old[:3]), None):
             old = same._replace(topic=old.topic)
@@ -112,7 +116,7 @@ def _session(
     def name_of(text: str) -> str:
         return f"oddspan{state.name << 16 ^ zlib.crc32(text.encode(), layer):016x}"
 
-    known = (each for each in state.sessions if (each.layer, each.source) == (layer, source))
+    known = [each for each in state.sessions if (each.layer, each.source) == (layer, source)]
     if own := next((each for each in known if name in (None, each.name)), None):
         return own
     own = Session(name or name_of(broker.topic), layer, source)
@@ -122,6 +126,8 @@ def _session(
             own.former_topics = sorted({*other.former_topics, _broker(other).topic} - {broker.topic})
         elif theirs.host == broker.host and (theirs.port == broker.port or theirs.user != broker.user):
             own.name = name_of(source)  # A broker admits one client of a name.
+    if same := next((each for each in known if each.name == own.name), None):
+        return same
     state.sessions.append(own)
     return own
 

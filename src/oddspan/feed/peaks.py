@@ -113,9 +113,10 @@ class LimitWatch:
     def _outwards(self, this: OpenRound, gauging: Gauging) -> tuple[Sides, Sides]:
         """The round's own readings, and the extremes of its other records."""
         others = []
-        for values in extremes_at(self._db, this.place, self._cells.width):
+        for values, celsius in zip(*extremes_at(self._db, this.place, self._cells.width), strict=True):
             other = replace(this, cells=this.cells.copy())
             other.cells["value"][:, 0] = values
+            np.copyto(other.cells["value"][:, 1], celsius, where=~np.isnan(celsius))
             others.append(gauging.steps(other))
         return _SIGNS * gauging.steps(this), _SIGNS * np.array(others)
 

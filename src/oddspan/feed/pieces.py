@@ -166,7 +166,8 @@ class PieceReader:
             deliveries += self._together(own, came_us or (now_us if is_sure else None))
         self._autumn.save(now_us)
         for piece, settings in (pinned := [*self._loggers.save()]):
-            self._pins.tell(piece, f"has shown {as_toml(settings)}")
+            if not (declared := self._pins.declared(piece)) or not declared.name:
+                self._pins.tell(piece, f"has shown {as_toml(settings)}")
             self._held.again(source_of(piece))
         if by_time and time.monotonic() >= self._tidy_s:
             self._tidy_s = time.monotonic() + TIDY_S
@@ -331,9 +332,7 @@ class PieceReader:
     # From rows to records
 
     def _habits(self, part: _Part, layout: ColumnLayout, sample: Iterable[Sequence[Cell]]) -> HabitsOf:
-        """Few cells need them. A declared source learns none."""
-        if part.declared and part.declared.name:
-            return Habits
+        """Few cells need them."""
         found = list[Habits]()
 
         def habits() -> Habits:

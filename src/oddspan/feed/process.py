@@ -100,6 +100,8 @@ class Feed:
         self._last_late = b""
         with spool.transaction():
             self._revisions = RevisionCopy(spool)
+        self._is_unwanted = False
+        """The log's site has only a mesh, so the feed's rounds have no length yet."""
         self.is_behind = False
         """Held lines are still being read again, though that holds up no round."""
 
@@ -111,6 +113,8 @@ class Feed:
     def standstill(self) -> str | None:
         if self._revisions.standstill:
             return self._revisions.standstill
+        if self._is_unwanted:
+            return None
         if self._spool.state.asks:
             return "the feed is reading the log, which needs a leader"
         if self._digest and self._rounds.is_stalled:
@@ -173,9 +177,13 @@ class Feed:
     def follow(self, history: History, voice: StationToGateway, now_s: float) -> bool:
         """Takes the site from the station that it obeys. Returns whether it may read and judge."""
         state, digest = self._spool.state, history.digests[-1]
+        self._is_unwanted = history.site.is_fed_side and not history.site.has_sides
         if not (state.log or voice.leads):  # Only a leader knows what the log holds.
             return False
-        if history.site.is_fed_side and not history.site.has_sides:  # Its rounds have no length yet.
+        if self._is_unwanted:
+            if state.log:  # A restore may have lost the revision that brought its channels.
+                with self._spool.transaction():
+                    self._revisions.admits(history, voice.leads)
             return False
         self._mind_clock(now_s, voice.wall_s)
         self._heard_s = max(now_s, voice.wall_s or 0)

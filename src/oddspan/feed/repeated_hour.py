@@ -61,6 +61,8 @@ class AutumnHours:
                 time_us = second_us if self._is_later(first_us, second_us, line, had) else first_us
             row = first_us, line.writer, *own, time_us, line.is_sound
             db.execute("REPLACE INTO autumn VALUES (?, ?, ?, ?, ?, ?)", row)
+        if line.is_sound and (last := self._last(line.writer, line))[0] != time_us:
+            self._lasts[f"{line.is_again} before {line.writer}"] = last
         for whose in line.writer, line.run:
             if line.is_again:  # New lines follow it too, also once the held ones begin anew.
                 key = f"False {line.is_sound} {whose}"
@@ -78,7 +80,13 @@ class AutumnHours:
         (own_us, own_run), (above_us, _) = self._last(line.writer, line), self._last(line.run, line)
         if second_us > line.came_us + AHEAD_US:
             return False
-        if (own_us >= first_us and own_run == line.run) or abs(above_us - second_us) <= AHEAD_US:
+        if abs(above_us - second_us) <= AHEAD_US:
+            return True
+        if own_us == first_us:  # That is a step back only for a logger that writes about once an hour.
+            step_us = first_us - self._lasts.get(f"{line.is_again} before {line.writer}", (0, ""))[0]
+            if 0 < step_us < (second_us - first_us if (True, first_us) in had else AHEAD_US):
+                return False
+        if own_us >= first_us and own_run == line.run:
             return True
         if (True, first_us) in had:
             return (True, second_us) in had and abs(above_us - first_us) > AHEAD_US

@@ -234,7 +234,7 @@ class RevisionIntervals:
 
         So too if its sensor was retired or in `ignore` at its time, whenever it is read.
         """
-        times, sensors, values, labels, _ = taken
+        times, sensors, values, labels, *_ = taken
         places, columns = self._cells.timeline.rounds(times), self._cells.columns[sensors]
         firsts, takers = self._revisions(places), self.takers(places, columns, labels)
         values = values.copy()

@@ -81,9 +81,10 @@ def keep(
     now_s: float,
     lone: bool = False,
 ) -> None:
-    own = zip(sensors.tolist(), records["value"].tolist(), records["label"].tolist(), strict=True)
-    rows = ((place, sensor, value, layer, now_s, lone, label) for sensor, value, label in own)
-    db.executemany("INSERT OR IGNORE INTO rivals VALUES (?, ?, ?, ?, ?, ?, NULL, ?)", rows)
+    fields = (records[each].tolist() for each in ("value", "label", "celsius", "offset_s"))
+    rows = ((place, layer, now_s, lone, *own) for own in zip(sensors.tolist(), *fields, strict=True))
+    columns = "place, layer, came_s, lone, sensor, value, label, celsius, offset_s"
+    db.executemany(f"INSERT OR IGNORE INTO rivals ({columns}) VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)", rows)
 
 
 def settle_lone(db: sqlite3.Connection, place: int, came_s: float) -> None:
@@ -118,6 +119,10 @@ def due(db: sqlite3.Connection, head: int, came_s: float, most: int) -> Iterator
     ripe = f"HAVING min(came_s) <= ? AND {closed}"
     sql = f"SELECT place {unjudged} < ? GROUP BY place {ripe} ORDER BY place LIMIT ?"
     for (place,) in db.execute(sql, (head, came_s, most)).fetchall():
-        sql = f"SELECT min(rowid), sensor, layer, value, label {unjudged} = ? GROUP BY sensor, layer"
+        sql = f"SELECT min(rowid), sensor, layer, value, label, celsius {unjudged} = ? GROUP BY sensor, layer"
         rows = db.execute(sql, (place,)).fetchall()
-        yield Rivals(place, {row[1:3]: row[3:] for row in rows}, [row[0] for row in rows])
+        values = {(sensor, layer): (value, label) for _, sensor, layer, value, label, _ in rows}
+        for _, sensor, layer, _, _, celsius in rows:
+            if layer == Layer.READINGS and celsius is not None:
+                values[sensor, Layer.TEMPERATURES] = celsius, 0
+        yield Rivals(place, values, [row[0] for row in rows])

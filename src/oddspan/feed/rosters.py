@@ -42,6 +42,9 @@ class LiveRoster:
         others = (x for x in fitting if x != own and (self._lasts[x] < first or self._firsts[x] > last))
         return tuple(sorted(dict.fromkeys([own, *others]), key=self._lasts.__getitem__))
 
+    def is_yet_to_come(self, sensor: int, revision: int) -> bool:
+        return bool(self._firsts[sensor] > revision)
+
     def bearer(self, bearers: Bearers, revision: int) -> int:
         """The first that is in use from that revision on, or else -1."""
         return next((each for each in bearers if self._lasts[each] >= revision), -1)

@@ -137,6 +137,11 @@ STEPS: Final = (
         PRIMARY KEY (sensor, device)
     );
     """,
+    """
+    ALTER TABLE rivals ADD celsius REAL;
+    ALTER TABLE rivals ADD offset_s REAL;
+    ALTER TABLE peaks ADD celsius BLOB DEFAULT x'';
+    """,
 )
 """Each leads from the version before to its own. 0.4.0 took one, 0.4.1 eleven, and 0.5.0 fourteen.
 
