@@ -24,7 +24,7 @@ from oddspan.settings.schema import Declaration
 KEPT_ORIGINS: Final = 1 << 16
 
 
-class Claim(Struct, frozen=True, array_like=True):
+class SourceClaim(Struct, frozen=True, array_like=True):
     """Of sources, by their names."""
 
     owners: tuple[str, ...] = ()
@@ -40,11 +40,11 @@ class Claim(Struct, frozen=True, array_like=True):
 
 
 @lru_cache(256)
-def claim_of(text: str) -> Claim:
-    return json.decode(text or "[]", type=Claim)
+def claim_of(text: str) -> SourceClaim:
+    return json.decode(text or "[]", type=SourceClaim)
 
 
-class Claims:
+class SourceClaims:
     """Under one revision."""
 
     def __init__(self, wiring: Wiring) -> None:
@@ -58,7 +58,7 @@ class Claims:
         """A piece that has just come. Its files or its session are `followed_for` those sources."""
         claim = self._present(piece.origin, piece.stream == MESSAGE, piece.source)
         if followed_for and {*followed_for}.isdisjoint(claim.fitting):  # It waited under their former topic.
-            claim = Claim((*followed_for,), claim.fitting)
+            claim = SourceClaim((*followed_for,), claim.fitting)
         return piece._replace(claim=claim.text)
 
     def copies(self, piece: Piece) -> list[Piece]:
@@ -66,16 +66,16 @@ class Claims:
         shares = self._shares(piece.claim, self._present(piece.origin, piece.stream == MESSAGE, piece.source))
         return [piece if each == piece.claim else piece._replace(claim=each) for each in shares]
 
-    def _shared(self, text: str, now: Claim) -> list[str]:
+    def _shared(self, text: str, now: SourceClaim) -> list[str]:
         then = claim_of(text)
         kept = [each for each in then.owners if each in now.owners]
         passed = {*then.owners, *then.sharers, *(() if kept else then.fitting)}
         owners = kept + [each for each in now.owners if each not in passed] or [*then.owners]
         fitting = tuple(sorted({*then.fitting, *now.fitting}))
         had = {*then.sharers, *owners}
-        return [Claim((x,), fitting, tuple(sorted(had - {x}))).text for x in owners] or [""]
+        return [SourceClaim((x,), fitting, tuple(sorted(had - {x}))).text for x in owners] or [""]
 
-    def _by_patterns(self, origin: str, is_a_topic: bool, source: str) -> Claim:
+    def _by_patterns(self, origin: str, is_a_topic: bool, source: str) -> SourceClaim:
         if is_a_topic:
             broker = Broker.of(source)
             near = ((name, x.filter) for name, x in self._topics if not broker or broker.place == x.place)
@@ -90,7 +90,7 @@ class Claims:
             closer = (other for other in closeness if closeness[other] > closeness[name])
             return not all(_are_apart(self._declared[name], self._declared[other]) for other in closer)
 
-        return Claim(tuple(name for name in closeness if not yields(name)), tuple(sorted(closeness)))
+        return SourceClaim(tuple(name for name in closeness if not yields(name)), tuple(sorted(closeness)))
 
 
 def _are_apart(one: Declaration, other: Declaration) -> bool:

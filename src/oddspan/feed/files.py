@@ -19,7 +19,7 @@ from typing import IO, Final, NamedTuple
 from msgspec import Struct, field, msgpack, structs
 
 from oddspan.feed.checksums import Sum, Summer
-from oddspan.feed.claims import Claims
+from oddspan.feed.claims import SourceClaims
 from oddspan.feed.globs import (
     Listed,
     Rank,
@@ -132,7 +132,7 @@ class FileSources:
 
     def rewire(self, wiring: Wiring) -> None:
         self._listing, self._unfinished = FileListing(wiring, self._spool), {}
-        self._claims = Claims(wiring)
+        self._claims = SourceClaims(wiring)
         self.due_s = 0.0
         """Of the next poll. A folder of many files is looked at less often."""
 

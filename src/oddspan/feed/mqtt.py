@@ -23,7 +23,7 @@ from paho.mqtt.reasoncodes import ReasonCode
 from paho.mqtt.subscribeoptions import SubscribeOptions
 
 from oddspan.errors import UserError
-from oddspan.feed.claims import Claims
+from oddspan.feed.claims import SourceClaims
 from oddspan.feed.notices import Notices
 from oddspan.feed.passwords import Passwords
 from oddspan.feed.sources import Wiring, tls_context
@@ -154,7 +154,7 @@ class MqttSource:
     ) -> None:
         self._broker, self._session, self._others = broker, session, others
         self._spool, self._notices, self._wake, self._successors = spool, notices, wake, successors
-        self._options, self._passwords, self._claims = wiring.options, passwords, Claims(wiring)
+        self._options, self._passwords, self._claims = wiring.options, passwords, SourceClaims(wiring)
         self._arrived: deque[_Arrival] = deque()
         self._spooled: deque[_Arrival] = deque()
         self._unacknowledged = self._connection = 0

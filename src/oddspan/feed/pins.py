@@ -12,7 +12,7 @@ from typing import Final
 
 from msgspec import msgpack
 
-from oddspan.feed.claims import Claims, claim_of
+from oddspan.feed.claims import SourceClaims, claim_of
 from oddspan.feed.layout import ColumnLayout, Header
 from oddspan.feed.meanings import Cell
 from oddspan.feed.presets import PRESETS
@@ -41,7 +41,7 @@ class Pins:
         self._filled = {
             x.name: PRESETS[x.format].filled(x) if x.format in PRESETS else x for x in wiring.declared
         }
-        self.claims = Claims(wiring)
+        self.claims = SourceClaims(wiring)
         self._proposer = cache(lambda layer, shares: Proposer(roster, Layer(layer), shares))
         self._terms = cache(
             lambda *key: hashlib.sha256(repr((key, self._proposer(*key).usual)).encode()).digest()[:8]

@@ -11,7 +11,7 @@ from msgspec import msgpack, structs
 
 from oddspan.errors import UserError
 from oddspan.feed.cells import RoundRecords
-from oddspan.feed.claims import Claim
+from oddspan.feed.claims import SourceClaim
 from oddspan.feed.habits import Habits
 from oddspan.feed.heads import OPENING_LINES
 from oddspan.feed.held import Held, Stage, by_cause
@@ -158,7 +158,9 @@ class SourceSample:
             wiring = Wiring(FeedOptions(()), [declared], self._site.folder)
             reader = PieceReader(intervals, wiring, notices, held, lambda: True)
             stream, body = MESSAGE if self._is_a_message else 1, self._text.encode("utf-8-sig")
-            spool.add(Piece(self._layer, self._origin, stream, 1, body, claim=Claim((declared.name,)).text))
+            spool.add(
+                Piece(self._layer, self._origin, stream, 1, body, claim=SourceClaim((declared.name,)).text)
+            )
             taken, _ = reader.read(Stage.NEW, round(now_s * SECOND_US), True)
             records = [
                 (time_us, each.layer, self._site.names[sensor], value)
