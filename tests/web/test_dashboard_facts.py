@@ -122,6 +122,20 @@ def test_signing_out_goes_to_a_station_that_answers(tmp_path, visit):
         expect(page.locator("#token-dialog")).to_be_visible()
 
 
+def test_signing_out_holds_at_a_station_where_the_tab_had_signed_in_before(tmp_path, visit):
+    with served(dashboard.small_site(tmp_path), tmp_path, stations=2, token="x" * 20) as cluster:
+        cluster.save()
+        page = visit(f"{cluster.urls[1]}/#token={'x' * 20}")
+        expect(page.locator("#stations li")).to_have_count(2)
+        page.goto(f"{cluster.urls[0]}/#token={'x' * 20}")
+        expect(page.locator("#stations li")).to_have_count(2)
+        cluster.stop(0)
+        expect_station(page, "b")
+        page.get_by_role("button", name="Sign out").click()
+        expect(page).to_have_url(re.compile(re.escape(cluster.urls[1])))
+        expect(page.locator("#token-dialog")).to_be_visible()
+
+
 @pytest.mark.parametrize("width", [360, 1280])
 def test_no_column_of_the_batteries_is_cut_off(tmp_path, visit, width):
     with served(dashboard.bridge(tmp_path), tmp_path) as cluster:

@@ -8,6 +8,7 @@ import pytest
 from playwright.sync_api import expect
 
 import oddspan
+from harness.known import known_issue, symptom
 from harness.side_trials import START_MS, two_sided, verdict
 from harness.web.dashboard import figure, served
 from harness.web.fake import START
@@ -172,3 +173,29 @@ def test_the_dashboard_shows_the_fed_channels_before_the_mesh_has_a_round_and_th
     expect(page.locator("#banners")).to_contain_text("The fed channels have no rounds")
     expect(figure(page, "Coverage, fed")).to_contain_text("Unknown")
     expect(figure(page, "Coverage, mesh")).to_contain_text("100%")
+
+
+@known_issue("a fed reading that is newer than the mesh's last round moves on to the next one")
+def test_a_client_that_pages_through_the_values_gets_no_fed_reading_twice(cluster):
+    def fed_times(after):
+        page = answered(f"{cluster.urls[0]}/api/values", after=after)
+        return [each["time"] for each in page if "S1" in each["channels"].get("pier", {}).get("sensors", ())]
+
+    save(cluster, False, range(4))
+    save(cluster, True, range(2))
+    got = fed_times(-1)
+    save(cluster, False, [4])
+    got += fed_times(3)
+    assert len(set(got)) == 2
+    with symptom():
+        assert len(got) == 2
+
+
+@known_issue("`select` gives only round numbers, and a far reading is served with the nearest round")
+def test_the_values_of_a_selected_period_are_those_of_its_time(cluster):
+    save(cluster, True, range(20))
+    save(cluster, False, range(90, 92))
+    results = oddspan.Results(cluster.urls[0])
+    found = list(results.values("S1", results.select(start=minute(0), end=minute(8))))
+    with symptom():
+        assert len(found) == 5

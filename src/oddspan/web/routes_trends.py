@@ -51,7 +51,10 @@ async def outlines(station: Station, after: After = -1, limit: Limit = 100) -> R
 
     def page(index: AlarmIndex) -> list[StoredOutline]:
         return [
-            *islice(index.histories.outlines.after(after, index.histories.folder), min(limit, MOST_OUTLINES))
+            *islice(
+                index.histories.outlines.after(min(after, station.watch.rounds), index.histories.folder),
+                min(limit, MOST_OUTLINES),
+            )
         ]
 
     def shown(each: StoredOutline) -> bytes:

@@ -10,12 +10,13 @@ let declined;
 
 export const token = () => sessionStorage.getItem(KEY);
 
-/** Also wipes it from the address, so that a link copied from there does not give it away. */
+/** An empty one signs out. Also wipes it from the address, so that a link copied from there does not give it away. */
 function takeFromAddress() {
   const given = parameters().get("token");
   if (given === null) return;
   // A token may hold "+", which an address reads as a space.
-  sessionStorage.setItem(KEY, given.replaceAll(" ", "+"));
+  if (given) sessionStorage.setItem(KEY, given.replaceAll(" ", "+"));
+  else sessionStorage.removeItem(KEY);
   history.replaceState(null, "", link({}));
 }
 
@@ -35,7 +36,7 @@ export function signIn() {
 export function forgetToken(url) {
   sessionStorage.removeItem(KEY);
   if (location.href.startsWith(`${url}/`)) location.reload();
-  else location.replace(`${url}/${location.hash}`);
+  else location.replace(`${url}/${link({ token: "" })}`); // The tab keeps a token for each station.
 }
 
 /** Encoding changes no real token, and turns a mistyped one into a header that can be sent and refused. */
