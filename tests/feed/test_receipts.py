@@ -86,6 +86,29 @@ def test_a_verdict_that_a_station_on_a_backup_took_refuses_no_lost_round(tmp_pat
     stations.kill(*"abc")
 
 
+@pytest.mark.parametrize("last_loss", [0, 77], ids=["the log's own", "one that the log has forgotten"])
+def test_a_verdict_that_a_sound_but_outdated_station_took_refuses_no_lost_round(tmp_path, last_loss):
+    stations, _ = real_stations(tmp_path)
+    stations.kill(*"bc")
+    first = stations.status("a").rounds
+    for name in "bc":
+        shutil.rmtree(tmp_path / name)
+    stations.start("c")
+    stations.run(5)
+    offer(stations, named(0, first + 5), last_loss)
+    stations.run(2)
+    assert stations.status("a").pending == 1
+    beats = {x: stations.machines[x].replica_node._beat("b") for x in "ac"}
+    assert prepare_replacement(tmp_path / "b", "b", beats, True)
+    stations.heal()
+    stations.run(10)
+    for tick in range(first, first + 6):
+        offer(stations, named(0, tick), stations.status("a").last_loss)
+    stations.run(3)
+    assert (len(stations.rounds), stations.late()) == (first + 6, [])
+    stations.kill(*"abc")
+
+
 def test_a_station_finds_the_late_verdicts_that_a_feed_asks_for(tmp_path):
     stations, _ = real_stations(tmp_path)
     offer(stations, late := named(CLOCK, 0))

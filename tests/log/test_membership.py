@@ -9,6 +9,7 @@ from harness.log import replacements
 from harness.log.disk import RealDisk
 from harness.log.replacements import lose
 from harness.log.stations import Machine, Stations, Weather, settles, statuses
+from harness.log.stores import execute
 from harness.log.workload import Rounds, exact
 from oddspan.errors import UserError
 from oddspan.log.membership import MEMBERSHIP, last_membership
@@ -379,6 +380,16 @@ def test_a_leader_that_two_files_have_ceased_to_list_is_removed_and_learns_of_it
     assert stations.duty("a") is None and "no member" in stations.status("a").reason
 
 
+def test_a_leader_that_the_files_make_a_copy_is_one_only_once_the_log_has_dropped_it():
+    stations, rounds = saving()
+    stations.edit_files("bc", copies="a", at="a")
+    stations.run(5, rounds)
+    assert not stations.status("a").is_copy
+    stations.edit_files("bc", copies="a")
+    stations.run(10, rounds)
+    assert settles(stations, rounds) and stations.status("a").is_copy and not stations.duty("a")
+
+
 def test_a_station_that_is_added_but_never_starts_is_not_needed():
     stations, rounds = saving("ab")
     stations.edit_files("abc")
@@ -511,14 +522,16 @@ def test_a_copy_asks_for_little_at_first_and_ever_more_seldom_while_no_chunk_com
     assert stations.run_until(lambda: node.status.serving, MOST_RETRY_S, rounds) is not None
 
 
-def test_a_copy_that_holds_rounds_whose_loss_was_accepted_changes_nothing(cluster, tmp_path):
+@pytest.mark.parametrize("copy", ["off", "paused"])
+def test_a_copy_that_holds_rounds_whose_loss_was_accepted_changes_nothing(cluster, tmp_path, copy):
     stations, rounds = cluster("ab")
     backup(tmp_path / "a", tmp_path / "backup")
     kept = len(stations.rounds), len(stations.notes)
     stations.edit_files("ab", copies="x")
     stations.start("x")
     stations.run(10, rounds)
-    stations.kill("x")
+    stations.machines["x"].paused = True
+    stations.kill(*"x" * (copy == "off"))
     lose(stations, tmp_path, "a", "b")
     stations.run(1)
     del stations.rounds[kept[0] :], stations.notes[kept[1] :]
@@ -526,11 +539,55 @@ def test_a_copy_that_holds_rounds_whose_loss_was_accepted_changes_nothing(cluste
     promote(tmp_path / "a", "a", "ab", lambda rounds, former: None)
     stations.start("a"), stations.start("b")
     stations.run(5)
-    stations.start("x")
+    stations.heal()
     stations.run(5)
     assert stations.duty(stations.leader()).next_round == len(stations.rounds) < rounds.due - 50
     status = stations.status("x")
     assert not (status.serving or status.stale) and "loss was accepted" in status.reason
+    stations.kill(*"abx")
+    stations.start("x")
+    assert stations.run_until(lambda: stations.status("x").stale, 10) is None
+
+
+def test_a_copy_of_an_earlier_log_does_not_stop_an_empty_station_from_taking_the_new_one():
+    stations, _ = with_copy()
+    stations.kill("x")
+    for name in "abc":
+        stations.restore(name)
+    stations.machines["a"].disk.initialise(structs.replace(stations.identity, log="new"))
+    stations.rounds, stations.notes = [], []
+    stations.run(1)
+    stations.heal()
+    assert stations.run_until(lambda: all(stations.status(name).saving for name in "abc"), 10) is not None
+    assert stations.status("b").identity.log == "new" and not stations.status("x").serving
+
+
+def test_a_backup_from_before_a_promotion_to_new_names_restores_one_of_them(cluster, tmp_path):
+    stations, rounds = cluster("ab")
+    for name in "de":
+        backup(tmp_path / "a", tmp_path / name)
+        stations.machines[name] = Machine(RealDisk(tmp_path / name))
+    stations.retire("a"), stations.retire("b")
+    stations.edit_files("de")
+    promote(tmp_path / "d", "d", "de", lambda rounds, former: None)
+    forget_all_but(stations, tmp_path / "d")
+    assert replacements.goes_on(stations, rounds)
+
+
+def test_a_round_that_was_given_up_is_taken_back_from_a_copy_that_was_away(cluster, tmp_path):
+    stations, rounds = cluster("ab")
+    stations.edit_files("ab", copies="x")
+    assert replacements.goes_on(stations, rounds)
+    stations.kill("x")
+    lose(stations, tmp_path, "b")
+    execute(tmp_path / "a", "DELETE FROM rounds WHERE number = 5")
+    assert replacements.replace(stations, tmp_path, "b", accept_loss=True)
+    true, stations.rounds[5] = stations.rounds[5], StoreReader(tmp_path / "b").rounds(5, 1)[0]
+    stations.start("b")
+    stations.run(5, rounds)
+    stations.rounds[5] = true
+    assert replacements.goes_on(stations, rounds)
+    assert [StoreReader(tmp_path / name).rounds(5, 1) for name in "ab"] == [[true]] * 2
 
 
 def forget_all_but(stations, folder):

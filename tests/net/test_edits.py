@@ -5,6 +5,7 @@ import asyncio
 import pytest
 from msgspec import structs
 
+from oddspan.net.admission import Admission
 from oddspan.net.config import Cluster, Station
 from oddspan.net.edits import LINGER_S, Contacts, MemberContacts
 
@@ -57,6 +58,11 @@ def test_a_former_station_is_not_dialled_where_its_successor_answers():
     contacts = Contacts(file("abc"))
     contacts.take(structs.replace(file("ab"), stations=(*file("ab").stations, station("d", "c"))), "abd", 0)
     assert contacts.cluster.station_names == [*"abd"]
+
+
+def test_a_gateway_hangs_up_on_a_copy_but_a_station_does_not():
+    gateway, peer = (Admission(file("ab", copies="c"), name, 0) for name in ("gateway_0", "a"))
+    assert gateway.objection("c", 1) and not peer.objection("c", 1)
 
 
 def test_a_station_keeps_every_member_in_its_place_over_a_restart_until_the_log_drops_it(tmp_path):

@@ -32,7 +32,7 @@ class Draft(Struct, frozen=True, array_like=True):
     final: bool = False
     """It is a feed's, so no absent station can hold a better record of its round."""
     last_loss: int | None = None
-    """That of the log for which a feed made it, if the station that took it lacked that log."""
+    """That of the log for which a feed made it."""
 
     @property
     def is_verdict(self) -> bool:

@@ -261,11 +261,9 @@ class ReplicaNode:
         self._synced, self._stuck, self._stand_in = Write(identity, state, disks=disks), None, None
         founders = identity.stations if identity else self._listed
         self._replica = replica = Replica(self.status.name, founders, state, self._new_start())
-        # One that has joined this log may hold only a part of it, from before all its present stations.
-        stations = replica.members.stations
-        if replica.name not in disks.claims and {*stations}.isdisjoint(
-            (replica.name, *self._listed, *self._copies)
-        ):
+        # A backup, or one that has joined this log, may end before any of the present stations joined.
+        stations, may_be_behind = replica.members.stations, state.lost or replica.name in disks.claims
+        if not may_be_behind and {*stations}.isdisjoint((replica.name, *self._listed, *self._copies)):
             raise LastingError(f"{store.path.parent} holds {ANOTHER_CLUSTER} {', '.join(stations)}")
         self._trust = Trust(replica, identity, disks, now_s)
         self._refuse_if_replaced()
@@ -336,7 +334,7 @@ class ReplicaNode:
     def _work(self, now_s: float, early: Callable[[str, Message], None] | None) -> _Sends:
         replica, election, trust, repair = self._replica, self._election, self._trust, self._repair
         sends: _Sends = []
-        repair.transfer.is_copy = is_copy = replica.name in self._copies
+        repair.transfer.is_copy = is_copy = self._is_copy
         for _ in range(len(self._messages)):
             peer, message = self._messages.popleft()
             if (reply := self._take(peer, message, now_s)) is not None:
@@ -436,15 +434,18 @@ class ReplicaNode:
             self._rounds.popleft()
         else:
             self._dating_s = float("inf")
-        self.receipts.take(queue.add, None if self._replica.state.lost else self._trust.disks.last_loss)
+        self.receipts.take(queue.add)
         queue.settle(self._ledger.end, self._ledger.settles)
         self.receipts.settle(queue.drafts, self._ledger.settles)
 
     def _is_withdrawn(self, draft: Draft) -> bool:
-        """Its feed sends it again behind the lost rounds, which would all be refused if it went first."""
-        if draft.last_loss is None or self._replica.state.lost:
+        """Its feed sends it again behind the lost rounds, which would all be refused if it went first.
+
+        Only a station that a leader has met knows the last loss. A backup has forgotten some earlier ones.
+        """
+        if draft.last_loss in (None, self._trust.disks.last_loss) or self._replica.state.lost:
             return False
-        return draft.last_loss in self._trust.disks.earlier_losses
+        return self._replica.role is Role.LEADER or bool(self._election.pair)
 
     def _awaits_sighting(self, decision: Decision, now_s: float) -> bool:
         """A wired round is decided within milliseconds, before a third clock can settle a dispute."""
@@ -484,6 +485,8 @@ class ReplicaNode:
             election.disputed |= beat.identity is not None
             election.beats.pop(peer, None)
             replica.answers.pop(peer, None)
+            if beat.identity and peer in self._listed and self._is_disowned:
+                replica.forfeit()
             return
         self._repair.gaps_of[peer] = beat.gaps
         if beat.report.role is not Role.RECOVERING and trust.disks.outbids(peer, beat.disks):
@@ -499,6 +502,16 @@ class ReplicaNode:
             self._calendar.sight(peer, beat.sighting)
         for note_id, body in beat.notes:
             self._notes.add(note_id, body, beat.bars.get(note_id))
+
+    @property
+    def _is_copy(self) -> bool:
+        """A member stays one until the log drops it, whatever the file says."""
+        return self._replica.name in self._copies and self._replica.name not in self._replica.members.seats
+
+    @property
+    def _is_disowned(self) -> bool:
+        """A copy that believes no station. It needs no vote, so nothing else would stop its serving."""
+        return self._is_copy and self._election.beats.keys().isdisjoint(self._listed)
 
     def _write(self, write: Write, now_s: float) -> bool:
         write = self._queue.with_changes(write)

@@ -19,7 +19,7 @@ class Receipts:
     def offer(self, decision: Decision, last_loss: int | None = None) -> Future[bool]:
         """For any thread, and a verdict that has its time. The result is false if the queue has lost it.
 
-        With `last_loss`, the source will judge its records again as soon as it hears of a later loss.
+        With `last_loss`, the source will judge its records again as soon as a leader tells of another.
         """
         saved: Future[bool] = Future()
         self._offered.append((structs.replace(draft_of(decision), final=True, last_loss=last_loss), saved))
@@ -30,12 +30,9 @@ class Receipts:
         """For any thread."""
         return [draft for draft, _ in self._offered.copy()]
 
-    def take(self, add: Callable[[Draft], None], last_loss: int | None) -> None:
-        """`last_loss` is None while this station is on a backup or an empty disk."""
+    def take(self, add: Callable[[Draft], None]) -> None:
         for _ in range(len(self._offered)):
             draft, saved = self._offered.popleft()
-            if draft.last_loss == last_loss:
-                draft = structs.replace(draft, last_loss=None)
             add(draft)
             # The log finds a verdict by its digest and its head, and a long queue keeps no bodies in memory.
             head = structs.replace(draft, body=draft.body[:HEAD_BYTES])

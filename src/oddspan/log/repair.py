@@ -80,4 +80,5 @@ class Repair:
 
     def requests(self, now_s: float) -> Iterator[tuple[str, Message]]:
         yield from self.transfer.requests(self._replica.state.saved, self._election.sources, now_s)
-        yield from self._originals.requests(self.gaps, self._election.linked, now_s)
+        hearing = {peer: beat for peer, beat in self._election.beats.items() if beat.hears}
+        yield from self._originals.requests(self.gaps, hearing, now_s)

@@ -188,6 +188,11 @@ class Replica:
     def resign(self) -> None:
         self.role = min(self.role, Role.FOLLOWER)
 
+    def forfeit(self) -> None:
+        """Its log may hold records that were given up, so it counts as a backup from now on."""
+        self._change(lost=True)
+        self.role, self.answers = Role.RECOVERING, {}
+
     @property
     def can_propose(self) -> bool:
         return self.role is Role.LEADER and self.state.proposal is None

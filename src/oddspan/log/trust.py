@@ -48,13 +48,16 @@ class Trust:
     def _choose_log(self, peer: str, beat: Heartbeat, now_s: float) -> None:
         """A copy of the wrong one of two logs would make that look like the right one."""
         self._shown[peer] = beat
-        logs = {each.identity for each in self._shown.values() if each.identity}
+        holders = {name: each for name, each in self._shown.items() if each.identity}
+        stations = [each for name, each in holders.items() if name in self._replica.founders]
+        shown = stations or list(holders.values())  # A copy may have missed that a new log was begun.
+        logs = {each.identity for each in shown if each.identity}
         heard = self._shown.keys() >= {*self._replica.founders} - {self._name} or self.has_met(now_s)
         if heard and len(logs) == 1:
             (self.identity,) = logs
             self._replica.founders = self.identity.stations
             # Or the log would pass for a new one until that peer's next beat.
-            term = max(each.report.state.term for each in self._shown.values())
+            term = max(each.report.state.term for each in shown)
             self._replica.state = State(term, LogHead.origin(self.identity), lost=True)
 
     def _compare_disks(self, theirs: Disks) -> None:

@@ -40,6 +40,8 @@ class Admission:
         """Against the holder of a certificate from the cluster's authority."""
         if serial in self.revoked:
             return "has a key that is revoked"
+        if role_of(self._name) != "station" and peer in self.cluster.copy_names:
+            return "is a copy by the cluster file"  # Or it would count on reports that no longer come.
         # A gateway's key is leave enough, so one can be added while the stations run.
         is_gateway = peer != FEED and role_of(peer) == self.cluster.peer_role == "gateway"
         is_known = peer in self.cluster.members or is_gateway
