@@ -91,6 +91,23 @@ def test_pending_rounds_that_were_skipped_are_dated_before_the_next_that_was_see
     assert node.pending(2, 1) == pending[1:2]
 
 
+@pytest.mark.parametrize(
+    ("late_s", "dated_s"),
+    [
+        ([0.2, 2.5, 0.2, 0.2, 0.2, 0.2], [0, 2, 2, 2, 0, 0]),
+        ([0.2, -1.7, -1.7, -1.7, -1.7], [0, 0, 0, -2, -2]),
+        ([0.2, 1.8, 1.8, 1.8, 1.8], [0, 0, 0, 1, 1]),
+        ([0.2, 1.9, 1.9, 0.1, -0.4, -0.4, -0.4, 1.4, 1.4, 1.4], [0] * 10),
+    ],
+    ids=["one is held up", "all begin earlier", "all begin later", "delays"],
+)
+def test_a_small_error_in_the_times_is_mended_once_it_has_lasted(late_s, dated_s):
+    stations = settled()
+    for number, late in enumerate(late_s):
+        play(stations, number, 30 * number + late)
+    assert times_s(stations) == [30 * number + dated for number, dated in enumerate(dated_s)]
+
+
 def test_a_log_that_was_made_by_a_wrong_clock_still_dates_its_rounds_truly():
     stations = settled()
     for number in range(2):

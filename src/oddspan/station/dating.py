@@ -7,6 +7,7 @@
 2. Of two in the middle, one that continues the log evenly counts, or else the one that has kept step with
    this station's steady clock. A gateway may know a later end of the log than this station does.
 3. Time goes back only if the clocks say that the log is far ahead. Less is made up for by the next rounds.
+4. One round may be seen late by chance, so a small error counts only once several rounds have shown it.
 """
 
 from collections.abc import Iterable
@@ -28,6 +29,9 @@ from oddspan.protocol.names import RoundName
 
 AGREEMENT_MS: Final = 2000
 """Rounds stay evenly spaced until the clocks disagree with that by more. Less would let delays show."""
+LASTING_ROUNDS: Final = 3
+LASTING_MS: Final = -500, 1500
+"""A round is seen up to a second after its whole time. So many in a row beyond these are misdated."""
 KEPT_ROUNDS: Final = 16
 _HOST: Final = "a host"
 
@@ -102,9 +106,9 @@ class ClockCalendar(Calendar):
         seen_ms = self._likelier(name, _middle(seen), expected_ms)
         if self._steady and self._steady.name == name:
             self._lead_ms = seen_ms - self._steady.time_ms
-        # By whole seconds, so that whole times stay whole.
-        gap_ms = 0 if abs(seen_ms - expected_ms) <= AGREEMENT_MS else (seen_ms - expected_ms) // 1000 * 1000
-        time_ms = expected_ms + gap_ms
+        if abs(gap_ms := seen_ms - expected_ms) <= AGREEMENT_MS:
+            gap_ms = self._lasting_error_ms(source, known)
+        time_ms = expected_ms + gap_ms // 1000 * 1000  # Whole times stay whole.
         # The clocks vouch only for the round that was seen. A host that ran ahead answers earlier ones too.
         vouched = source.tick if self._replayed else tick
         vouched_ms, step_ms = self._after(Dated(tick, time_ms), vouched), min(1000, self.round_ms // 2)
@@ -129,6 +133,17 @@ class ClockCalendar(Calendar):
         return (
             Dated(name.tick - 1, max(each.time_ms for each in dated)) if dated else Dated(0, self._start_ms)
         )
+
+    def _lasting_error_ms(self, name: RoundName, known: Dated) -> int:
+        """The least by which the even spacing has missed all the last rounds, or 0."""
+        errors_ms: list[int] = []
+        for tick in range(max(name.tick + 1 - LASTING_ROUNDS, 0), name.tick + 1):
+            if not (seen := self._seen(RoundName(name.clock, tick))):
+                return 0
+            errors_ms += (ms - self._after(known, tick) for ms in _middle(seen))
+        early_ms, late_ms = LASTING_MS
+        is_lasting = errors_ms and (max(errors_ms) < early_ms or min(errors_ms) > late_ms)
+        return min(errors_ms, key=abs) if is_lasting else 0
 
     def _likelier(self, name: RoundName, times_ms: tuple[int, int], expected_ms: int) -> int:
         steady, saved, told = (on_clock(name.clock, each) for each in (self._steady, self._saved, self._told))
