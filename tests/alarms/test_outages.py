@@ -77,6 +77,20 @@ def test_a_survivor_without_readings_pages_a_saved_alarm_that_had_not_got_throug
         eventually(lambda: pager.saved() == {ALARM})
 
 
+def test_the_leader_ends_the_call_of_a_station_once_that_is_removed(tmp_path, pager):
+    with served(small_site(tmp_path), tmp_path, 3, **pager.options()) as cluster:
+        cluster.save(times=2)
+        cluster.saving = False
+        eventually(lambda: "c" in pager.calling())
+        cluster.stop(2)
+        save_pending(cluster)
+        cluster.save(outliers=[4], times=3)
+        eventually(lambda: (pager.calling(), pager.saved()) == ({"c"}, {"outlier-4-4"}))
+        del cluster.options[0].stations["c"]
+        cluster.save(outliers=[4, 6], times=3)  # In place of the Alertmanager's periodic turn.
+        eventually(lambda: not pager.calling())
+
+
 @pytest.mark.parametrize("route", [True, False], ids=["its route is cut", "it has none set"])
 def test_another_station_pages_for_a_leader_that_cannot_and_keeps_the_lead(tmp_path, pager, route, processes):
     cluster = Cluster(small_site(tmp_path), tmp_path, 2, **pager.options())

@@ -214,6 +214,8 @@ class Alertmanager:
         answered = list(filter(self._has_ended, own))
         await self._resolve([(each, "It saves again") for each in answered])
         self._calls = [each for each in own if each not in answered]
+        answered += (orphans := list(filter(self._is_orphan, calls)))
+        await self._resolve([(each, "The station was removed") for each in orphans])
         may_come = goes_ahead or any(each not in answered and "side" not in each.labels for each in calls)
         for start in range(0, len(others), _AT_ONCE):
             over = partial(self._over, others[start : start + _AT_ONCE], may_come)
@@ -293,6 +295,9 @@ class Alertmanager:
 
     def _is_own(self, call: Alert) -> bool:
         return self._is_ours(call) and call.labels.get("station") == self._pager.watch.status.name
+
+    def _is_orphan(self, call: Alert) -> bool:
+        return self._is_ours(call) and self._pager.has_removed(call.labels.get("station", ""))
 
     def _has_ended(self, call: Alert) -> bool:
         rounds = call.annotations.get("rounds", "")

@@ -2,6 +2,7 @@
 
 A folder can be lost or rolled back, and no station knows for sure that it has left none open. So it ends
 its id after every restart. The log may not know of an earlier run, and then an empty file shows an open one.
+The leader ends the ids of a station that was removed.
 """
 
 import asyncio
@@ -31,6 +32,9 @@ class OutageNotices:
         self._open = {int(mark[1]): int(mark[2] or mark[1]) for _, mark in self._marks()}
         """By number, how many rounds were saved when it began."""
         self._told, self._called = set[int](), set[int]()
+        self._others: dict[str, str] = {}
+        """By id that it may have to end, the other station whose own that is."""
+        self._met = {self._station}
 
     async def run(self) -> None:
         """Reads the log apart from `due`, as a station that cannot read it must still call for help."""
@@ -57,9 +61,16 @@ class OutageNotices:
         for number, began in self._open.items():
             if pager.has_ended(_OUTAGES[_present(number)], began, _present(number) not in self._called):
                 return pager.views.notice(self._id(number), rounds, None)
-        return None
+        for station in {*pager.stations} - self._met:
+            numbers = (each for each in _OUTAGES if each != _FED or pager.backend.site.has_sides)
+            self._others |= {self._id(number, station): station for number in numbers}
+        self._met = {*pager.stations}
+        orphan = next((each for each, station in self._others.items() if pager.has_removed(station)), None)
+        return pager.views.notice(orphan, rounds, None) if orphan else None
 
     async def accepted(self, notice: Change) -> None:
+        if self._others.pop(notice.alarm, None):
+            return
         number = next(each for each in self._open if self._id(each) == notice.alarm)
         if notice.change == "not_saving":
             self._told.add(number)
@@ -68,8 +79,9 @@ class OutageNotices:
             del self._open[number]
             await self._pager.write(partial(self._unmark, number))
 
-    def _id(self, number: int) -> str:
-        return f"saving-{self._station}-{_OUTAGES[number] if _present(number) != _OWN else number}"
+    def _id(self, number: int, station: str = "") -> str:
+        kind = _OUTAGES[number] if _present(number) != _OWN else number
+        return f"saving-{station or self._station}-{kind}"
 
     def _marks(self) -> list[tuple[Path, re.Match[str]]]:
         return [(path, mark) for path in self._folder.glob("*") if (mark := _MARK.fullmatch(path.name))]

@@ -94,6 +94,10 @@ class Pager:
     def stations(self) -> list[str]:
         return sorted({*self._urls, self.watch.status.name})
 
+    def has_removed(self, station: str) -> bool:
+        """Nobody else can end such a station's pages, so the leader does."""
+        return self.leads and station not in (*self.stations, *self.watch.status.stations)
+
     @property
     def is_paired(self) -> bool:
         """It knows all that is saved, and can save."""
