@@ -163,6 +163,7 @@ class Wired:
             if node and name not in self.port_servers:
                 node.decide = partial(self._decide, name)
                 pair = SimpleNamespace(replica_node=node, subscribers=[], busy_s=0, wake=lambda: None)
+                pair.judges_without_log = False
                 pair.medians = MedianSaver(node, pair.wake)
                 pair.revisions = Revisions(node, self.site, self.cluster)
                 self.port_servers[name] = port_thread.PortThread(self.cluster, self.site, pair)

@@ -80,6 +80,14 @@ def test_the_last_station_gives_up_only_its_damaged_record_when_its_file_breaks_
     assert after == [each for each in before if (chain_of(each), each.number) != (chain, 3)]
 
 
+def test_a_note_that_is_given_up_counts_as_a_loss_as_it_may_have_ended_a_shelf(cluster, tmp_path):
+    stations, _ = cluster("ab")
+    lose(stations, tmp_path, "b")
+    execute(tmp_path / "a", "UPDATE notes SET body = x'00' WHERE number = 3")
+    assert replace(stations, tmp_path, "b", accept_loss=True) == ["every copy of note 3 is damaged"]
+    assert StoreReader(tmp_path / "b").disks().last_loss
+
+
 @pytest.mark.parametrize(
     "statement",
     ["DELETE FROM notes WHERE number = 1", "REPLACE INTO rounds SELECT * FROM other.rounds WHERE number = 7"],

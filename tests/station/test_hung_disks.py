@@ -5,6 +5,7 @@ from contextlib import closing
 import pytest
 from msgspec.structs import replace
 
+from harness.log.disk import FakeDisk
 from harness.log.stations import Stations
 from harness.log.wired import wired
 from harness.log.workload import exact
@@ -94,13 +95,28 @@ def test_no_verdict_is_passed_over_when_a_stalled_node_takes_a_step_between_two_
     assert [each.number for each in unqueued.queue.forecast] == [0, 1, 2, 3]
 
 
-@pytest.mark.parametrize(("peer", "is_alone"), [("b", False), ("copy", True)])
-def test_a_station_that_hears_only_a_copy_is_alone(tmp_path, peer, is_alone):
+@pytest.mark.parametrize(
+    ("peer", "gateways", "is_alone"), [("b", 1, False), ("b", 0, True), ("copy", 0, True)]
+)
+def test_a_station_that_hears_none_with_a_gateway_is_alone(tmp_path, peer, gateways, is_alone):
     site, names = random_site(tmp_path / "site", sensors=10), ("a", "b")
     cluster = Cluster("", tuple(Station(name, f"{name}:1") for name in names), gateways=1)
     thread = ReplicaThread(cluster, "a", tmp_path / "a", site)
     with closing(thread.replica_node):
         thread._heard_s -= 2 * HUNG_S
         report = ReplicaReport(State(), Role.RECOVERING, 1, None)
-        thread._receive(peer, Heartbeat(Identity("log", 0, site.fingerprint, names), report, listed=names))
+        identity = Identity("log", 0, site.fingerprint, names)
+        thread._receive(peer, Heartbeat(identity, report, reach=gateways, listed=names))
         assert (thread.alone_s > HUNG_S) == is_alone
+
+
+def test_a_lone_station_on_an_empty_disk_judges_for_a_gateway_that_has_restarted_too(tmp_path):
+    with wired(tmp_path, 1) as cluster:
+        cluster.run(12)
+        cluster.stations.kill(*"abc")
+        cluster.stations.machines["b"].disk = FakeDisk()
+        cluster.stations.start("b")
+        cluster.start(0)
+        cluster.run(40)
+        queue = cluster.port_servers["b"].unqueued.queue
+        assert queue and [each for each in queue.drafts.values() if each.is_verdict]

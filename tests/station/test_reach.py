@@ -6,6 +6,7 @@ import pytest
 from msgspec import structs
 
 from harness.interleaving import interleavings
+from harness.known import known_issue, symptom
 from harness.log.stations import Stations
 from harness.sites import edit_site, random_site
 from harness.station.port import ROUND, answer, connect, port_server_for, report, revised, tell, wired
@@ -13,6 +14,7 @@ from oddspan.detect.query import Query
 from oddspan.detect.summary import encode_summary, summarize
 from oddspan.log.decision import LACKS_REVISION, Decision
 from oddspan.log.revisions import notes_of
+from oddspan.protocol.fed import Fed
 from oddspan.protocol.messages import GatewayToStation
 from oddspan.protocol.names import FIRST_CLOCK, RoundName
 from oddspan.protocol.revisions import Follower, lent
@@ -341,3 +343,28 @@ def test_a_refusal_never_names_a_revision_that_was_not_yet_due(history):
 def test_a_station_that_goes_back_to_a_round_still_has_its_answers(history):
     decisions = gone_on_and_back(history, [structs.replace(answer(0, 2), digest=history.digests[0])])
     assert ["no gateway's answer" in each.reason for each in decisions] == [True, False, False]
+
+
+def beside_a_feed(history, gateways, standstill=None, has_feed=True):
+    port_server = wired(history.first(1))
+    for row in range(gateways):
+        report(port_server, row, 0, 0)
+    port_server._cluster = structs.replace(port_server._cluster, feed=True)
+    port_server.intake.fed = Fed(1, 0, standstill=standstill) if has_feed else None
+    return port_server
+
+
+def test_a_feed_beside_a_mesh_breaks_a_tie_for_the_lead_and_outweighs_no_gateway(history):
+    ranks = [beside_a_feed(history, n, has_feed=fed).reach for n in (1, 2) for fed in (False, True)]
+    assert 0 == beside_a_feed(history, 0).reach < ranks[0] < ranks[1] < ranks[2] < ranks[3]
+
+
+@known_issue("a feed counts for the lead only at a station that has a gateway")
+def test_a_station_with_the_feed_is_preferred_for_the_lead_while_the_mesh_is_down(history):
+    with_feed, without = (beside_a_feed(history, 0, has_feed=each).reach for each in (True, False))
+    with symptom():
+        assert with_feed > without
+
+
+def test_a_feeds_standstill_is_told_though_the_log_has_no_fed_channel(history):
+    assert beside_a_feed(history, 1, "a revision is lost").status().feed_standstill == "a revision is lost"

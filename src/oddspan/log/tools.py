@@ -253,13 +253,15 @@ def prepare_replacement(
         state = state if own else State(saved=LogHead.origin(identity), lost=True)
         state = structs.replace(state, term=prospect.term)
         tips = {name: beat.report.state.saved for name, beat in survivors.items() if beat.identity}
+        lacks_notes = False
         if ask and tips:
             store.write(Write(identity, state, disks=disks))  # Or half a copy could look like an old backup.
             salvage = Salvage(store, identity, state, tips, ask)
             found += _salvaged(salvage, store, accept_loss)
-            state = salvage.state
+            state, lacks_notes = salvage.state, any(chain == "note" for chain, _ in salvage.gaps)
         is_loss = bool(lost or silent)
-        kept = max(each.size for each in (state.saved, *tips.values())) if is_loss else None
+        # A note that is given up may have been any action, just as one in a lost end may.
+        kept = max(each.size for each in (state.saved, *tips.values())) if is_loss or lacks_notes else None
         disks = disks.replacing(name, *lost, *silent, kept=kept).adopted_by(name).claimed_by(name, 0)
         disks = disks.sparing({each: survivors[each].report.start for each in lost})
         records = prospect.without_the_silent(state.saved) if silent else []

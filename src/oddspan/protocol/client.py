@@ -115,7 +115,7 @@ class PortClient(Generic[Reply]):
         """`history` has the revisions that the peer is ready to play."""
         return structs.replace(
             report,
-            log=self.log,
+            log=self.log or self._kept.content.log,  # A station that has lost its own can only ask.
             clock_id=self.clock_id,
             after={each.round: after for each in report.told if (after := self._after.get(each.round))},
             known=self._of_other_clocks(),

@@ -93,6 +93,12 @@ class PortServer:
     def gateways_up(self) -> int:
         return len(self.peers.reached & self.peers.used)
 
+    @property
+    def reach(self) -> int:
+        """What ranks it for the lead. A feed beside a mesh needs the leader too, but only breaks a tie."""
+        gateways = self.gateways_up
+        return 2 * gateways + bool(self.intake.fed) if gateways and self._cluster.feed else gateways
+
     def status(self) -> PortStatus:
         fed, fetches = self.intake.fed, self.fetch_dispatcher
         return PortStatus(
@@ -128,11 +134,13 @@ class PortServer:
 
     @property
     def _feed_standstill(self) -> str | None:
+        if self._cluster.feed and (fed := self.intake.fed):
+            return fed.standstill  # A restore may have lost the revision with the fed channels.
         if not self.config.logged.site.settings.has_fed_channels:
             return None
         if not self._cluster.feed:
             return "the site has fed channels, but this station's cluster file lacks feed = true"
-        return fed.standstill if (fed := self.intake.fed) else "no feed reaches this station"
+        return "no feed reaches this station"
 
     def want(self, wanted: Wanted | None, wants: dict[int, Wants]) -> None:
         """What to watch and to fetch. In lockstep the wall clock would decide in which round that counts."""

@@ -148,23 +148,28 @@ class PortThread(Worker):
             self.port_server.follow_log(status.rounds, duty.next_round, status.absent)
 
     def _is_last_resort(self, status: ReplicaStatus) -> bool:
-        """No other station is heard, and its own replica cannot tell it to conduct."""
+        """No other station is heard that could conduct, and its own replica cannot tell it to conduct."""
         is_unable = self._pair.busy_s > HUNG_S or status.stalled or status.identity is None
         return is_unable and not status.duty and self._pair.alone_s > HUNG_S
 
     def _judge_without_log(self, status: ReplicaStatus) -> bool:
-        """Returns whether it does. It goes by the log of the first gateway whose revision 0 it knows."""
+        """Returns whether it does. It goes by the log of the first gateway whose revision 0 it knows.
+
+        A real gateway that has restarted may know of no log. A simulated host then has nothing to go on with.
+        """
         if status.identity or self._cluster.lockstep or not self._is_last_resort(status):
             return False
         revisions = self._pair.revisions
         for _ in range(len(self._reports)):
             peer, report, *_ = arrival = self._reports.popleft()
-            if report and report.log and not self.port_server.log_view.log:
+            if report and not (report.log or (self._cluster.gateways and not report.fed)):
+                continue
+            has_begun = self._pair.judges_without_log
+            if report and not self.port_server.log_view.log and (report.log or not has_begun):
                 self._begin_with(peer, report)
-            is_known = report and report.log and (report.revision or revisions.known.has(0, report.digest))
-            if report is None or is_known:
+            if report is None or report.revision or revisions.known.has(0, report.digest):
                 self._reports.append(arrival)
-        return bool(self.port_server.log_view.log)
+        return self._pair.judges_without_log
 
     def _begin_with(self, peer: int, report: GatewayToStation) -> None:
         """The site folder may have been revised, so it asks for revision 0 unless the digest shows that."""
@@ -232,7 +237,7 @@ class PortThread(Worker):
         port_server.peers.connected = len(self._connected) - (FEED in self._connected)
         decisions, make_replies = port_server.judge(steady_s())
         self.status = port_server.status()  # Before anyone can see a verdict that it must explain.
-        replica_node.set_gateways(port_server.gateways_up, port_server.clock.unplayed)
+        replica_node.set_gateways(port_server.reach, port_server.clock.unplayed)
         if has_log:
             self._hand_on(decisions, status, now_s)
         else:

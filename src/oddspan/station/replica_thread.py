@@ -68,7 +68,7 @@ class ReplicaThread(Worker):
 
     @property
     def alone_s(self) -> float:
-        """For how long it has heard no station with a log, but for copies. For any thread, even in a hang."""
+        """For how long it has heard no station with a log and a gateway. For any thread, even in a hang."""
         return time.monotonic() - self._heard_s
 
     def _readings_ms(self, number: int, revision: int) -> int | None:
@@ -79,7 +79,7 @@ class ReplicaThread(Worker):
     def _receive(self, peer: str, message: Message) -> None:
         """A beat that says nothing new waits for the next tick."""
         self.replica_node.receive(peer, message)
-        if isinstance(message, Heartbeat) and message.identity and not message.omits(peer):
+        if isinstance(message, Heartbeat) and message.identity and message.reach > 0:
             self._heard_s = time.monotonic()
         before, self._beats[peer] = self._beats.get(peer), message if isinstance(message, Heartbeat) else None
         if message != before:
