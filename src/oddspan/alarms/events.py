@@ -14,6 +14,7 @@ from oddspan.detect.limits import LimitName
 from oddspan.log.decision import Ranges
 
 GROUP: Final = -1
+BY_FED_TIME: Final = -1
 
 
 class AlarmId(NamedTuple):
@@ -97,6 +98,7 @@ class Shelf(NamedTuple):
 
     act: int
     until_round: int
+    """`BY_FED_TIME` if it goes by the rounds and the clock of a fed side."""
     until_ms: int | None
     """The first release had none."""
     shift: TimeShift = TimeShift()
@@ -150,7 +152,7 @@ class StoredAlarm(Struct, frozen=True, array_like=True, omit_defaults=True):
     drifts: tuple[StoredDrift, ...] = ()
     """The furthest first."""
     cleared_ms: int | None = None
-    """The time of the fed round that ended it."""
+    """The time of the fed round that ended it, or of the last before its reset."""
 
     @property
     def id(self) -> str:

@@ -13,13 +13,13 @@ from msgspec import Struct, field
 from msgspec.structs import replace
 
 from oddspan.alarms.drifts import DriftCheck
-from oddspan.alarms.events import Rise, Shelf, StoredAction, StoredAlarm, StoredEvent
+from oddspan.alarms.events import BY_FED_TIME, Rise, Shelf, StoredAction, StoredAlarm, StoredEvent
 from oddspan.alarms.findings import ActionOutcome, Finding, LogPosition, Paged, Started, WorksEvent, decoded
-from oddspan.alarms.notes import Act, Action, ClockNote, EndWorks, Pin, PlanWorks
+from oddspan.alarms.notes import Act, Action, ActionStamp, ClockNote, EndWorks, FedClockNote, Pin, PlanWorks
 from oddspan.alarms.panel import Find, Panel
 from oddspan.alarms.reading import ReadableLog, round_beside
 from oddspan.alarms.stretches import is_among
-from oddspan.alarms.works import Booking
+from oddspan.alarms.works import Booking, WorksSchedule, sides_of
 from oddspan.api.models import WorksKind
 from oddspan.log.decision import Decision
 from oddspan.log.late import is_verdict, verdict_of
@@ -31,7 +31,7 @@ from oddspan.site.model import Site
 
 _WORKS_CHANGES: Final[dict[type, WorksKind]] = {PlanWorks: "works_planned", EndWorks: "works_ended"}
 _LOST: Final = "a restore has lost the revision that named its sensors; they may still be damaged"
-_Content = Action | ClockNote | DriftCheck | Paged | Started
+_Content = Action | ClockNote | FedClockNote | DriftCheck | Paged | Started
 _NOTE: Final[msgspec.msgpack.Decoder[_Content]] = msgspec.msgpack.Decoder(_Content)
 
 
@@ -101,6 +101,18 @@ class Unsaved(NamedTuple):
     finding: Finding
 
 
+class _SideTime(NamedTuple):
+    """Where an action falls on one side."""
+
+    schedule: WorksSchedule
+    next_round: int
+    stamp: ActionStamp | None
+
+    @property
+    def now_ms(self) -> int | None:
+        return self.stamp.now_ms if self.stamp else None
+
+
 class Facts(Protocol):
     """What is saved. It may be ahead of the judge."""
 
@@ -135,7 +147,7 @@ class AlarmJudge:
         if revised := decision.revision != self._panel.tracker.revision:
             memory.charges = {s: charge for s, charge in memory.charges.items() if is_among(s, site.roster)}
         events = self._panel.take_round(decision, site)
-        for works in map(memory.works.__getitem__, self._schedule.bookings if revised else ()):
+        for works in map(memory.works.__getitem__, self._panel.booked if revised else ()):
             memory.works[works.id] = works._replace(booking=works.booking.placed(site))
         memory.inexact += decision.status in ("incomplete", "refused")
         for sensor, parts in decision.charges:
@@ -156,8 +168,8 @@ class AlarmJudge:
             events = self._panel.take_late(verdict, site, self._finder(), note.number, self._latest_site)
             finding = Finding(events)
         elif isinstance(content, ClockNote):
-            self._schedule.lag_ms = content.lag_ms
-            finding = Finding(self._panel.take_time(content.now_ms, note.number))
+            self._panel.schedule_of(fed := isinstance(content, FedClockNote)).lag_ms = content.lag_ms
+            finding = Finding(self._panel.take_time(content.now_ms, note.number, fed))
         elif isinstance(content, DriftCheck):
             finding = Finding(self._panel.take_drifts(content, self._latest_site, self._finder()))
         elif isinstance(content, Paged):
@@ -242,12 +254,13 @@ class AlarmJudge:
         """Whether it can take effect is judged here: several requests can pass an earlier check at once."""
         if self._is_repeated(act.nonce, note.number):
             return Finding()
-        deed = self._as_deed(note.number, act)
+        deed = self._as_deed(note.number, act, self._is_of_fed_side(act))
         if refusal := self._refusal(act):
             return Finding(outcome=ActionOutcome(note.number, act.nonce, note.body, None, refusal))
         finding = Finding(outcome=ActionOutcome(note.number, act.nonce, note.body, deed, None))
         if isinstance(act, Act):
-            finding.events = self._panel.take_act(act, note.number, deed, self._finder())
+            fed_shelf = self._as_deed(note.number, act, True).shelf if self._has_feed else None
+            finding.events = self._panel.take_act(act, note.number, deed, self._finder(), fed_shelf)
         elif isinstance(act, Pin):
             self._take_pin(act, deed)
         else:
@@ -259,19 +272,44 @@ class AlarmJudge:
         outcomes = filter(None, (each.finding.outcome for each in self._unsaved))
         return (first is not None and first < note) or any(each.nonce == nonce for each in outcomes)
 
-    def _as_deed(self, note: int, act: Action) -> StoredAction:
-        round, schedule = self._memory.mark.rounds - 1, self._schedule
+    def _is_of_fed_side(self, act: Action) -> bool:
+        """An action on both sides bears the mesh's time."""
+        if isinstance(act, PlanWorks):
+            return sides_of(act, self._latest_site) == [True]
+        if isinstance(act, EndWorks):
+            return self._sides_with(act.id) == [True]
+        return isinstance(act, Act) and self._has_feed and self._panel.names_only_fed(act, self._finder())
+
+    @property
+    def _has_feed(self) -> bool:
+        return bool(self._panel.fed and self._latest_site.fed)
+
+    def _sides_with(self, works_id: int) -> list[bool]:
+        return [
+            bool(fed) for fed, each in enumerate(self._panel.trackers) if works_id in each.schedule.bookings
+        ]
+
+    def _time_of(self, act: Action, fed: bool) -> _SideTime:
+        schedule, stamp = self._panel.schedule_of(fed), act.stamp
+        if fed and stamp:
+            now_ms, step_ms = act.fed_ms or stamp.now_ms, 1000 * self._latest_site.side(True).round_seconds
+            stamp = ActionStamp(now_ms - round(step_ms) if now_ms else stamp.first_round_ms, now_ms, step_ms)
+        if stamp:
+            schedule.date(stamp)
+        return _SideTime(schedule, schedule.next_round if fed else self._memory.mark.rounds, stamp)
+
+    def _as_deed(self, note: int, act: Action, fed: bool) -> StoredAction:
+        round, (schedule, next_round, stamp) = self._memory.mark.rounds - 1, self._time_of(act, fed)
         time_ms = shelf = None
         if isinstance(act, Act) and act.rounds:
             shelf = Shelf(note, round + act.rounds, None)
-        if act.stamp:
-            schedule.date(act.stamp)
-            round_ms = schedule.time_ms(round, self._site)
-            time_ms = act.stamp.now_ms and max(act.stamp.now_ms, round_ms)
+        if stamp:
+            round_ms = schedule.time_ms(next_round - 1, self._site)
+            time_ms = max(stamp.now_ms or round_ms, round_ms) if stamp.now_ms or fed else None
             if isinstance(act, Act) and act.lasts_ms:
                 until_ms = (time_ms or round_ms) + act.lasts_ms
                 rounds = math.ceil((until_ms - round_ms - schedule.lag_ms) / schedule.step(self._site))
-                shelf = Shelf(note, round + max(rounds, 1), until_ms)
+                shelf = Shelf(note, BY_FED_TIME if fed else round + max(rounds, 1), until_ms)
         change = act.change if isinstance(act, Act) else _WORKS_CHANGES.get(type(act))
         return StoredAction(round, time_ms, act.operator, act.comment, change, shelf)
 
@@ -291,8 +329,11 @@ class AlarmJudge:
 
     def _are_over(self, act: EndWorks) -> bool:
         """In a standstill they run out by the clock."""
-        booking, now_ms = self._schedule.bookings.get(act.id), act.stamp and act.stamp.now_ms
-        return not booking or bool(self._memory.works[act.id].ended or (now_ms and booking.end_ms <= now_ms))
+        sides = [self._time_of(act, fed) for fed in self._sides_with(act.id)]
+        have_run_out = all(
+            each.now_ms and each.schedule.bookings[act.id].end_ms <= each.now_ms for each in sides
+        )
+        return have_run_out or bool(self._memory.works[act.id].ended)
 
     def _retired_pins(self) -> list[int]:
         site = self._latest_site
@@ -312,10 +353,13 @@ class AlarmJudge:
         works = self._memory.works
         if isinstance(act, PlanWorks):
             works_id = max(works, default=0) + 1
-            booking = self._schedule.book(works_id, act, self._memory.mark.rounds, self._site)
-            works[works_id] = Planned(works_id, act.nonce, booking, deed, None)
+            for fed in sides_of(act, self._latest_site):
+                schedule, next_round, stamp = self._time_of(act, fed)
+                booking = schedule.book(works_id, replace(act, stamp=stamp), next_round, self._site)
+                works.setdefault(works_id, Planned(works_id, act.nonce, booking, deed, None))
         else:
             works_id = act.id
-            self._schedule.end(works_id, self._memory.mark.rounds, self._site, act.stamp and act.stamp.now_ms)
+            for side in [self._time_of(act, fed) for fed in self._sides_with(works_id)]:
+                side.schedule.end(works_id, side.next_round, self._site, side.now_ms)
             works[works_id] = works[works_id]._replace(ended=deed)
         return WorksEvent(max(deed.round, 0), self._site.revision, works_id, works[works_id].booking, note)

@@ -42,6 +42,8 @@ class Act(Struct, frozen=True, array_like=True, tag=1):
     """How many notes the operator knew of."""
     partial: bool = False
     """A reset passes over the alarms for which it would be refused."""
+    fed_ms: int | None = None
+    """In every action: the true time, by which a feed goes even if the mesh's readings have other dates."""
 
     @property
     def change(self) -> ActionKind:
@@ -66,6 +68,7 @@ class Pin(Struct, frozen=True, array_like=True, tag=8):
     operator: str
     comment: str
     stamp: ActionStamp | None = None
+    fed_ms: int | None = None
 
 
 class PlanWorks(Struct, frozen=True, array_like=True, tag=9):
@@ -82,6 +85,7 @@ class PlanWorks(Struct, frozen=True, array_like=True, tag=9):
     operator: str
     comment: str
     stamp: ActionStamp | None = None
+    fed_ms: int | None = None
 
     def period(self, earliest_ms: int) -> tuple[int, int]:
         """Its start and its end, if it can begin no earlier than that."""
@@ -95,6 +99,7 @@ class EndWorks(Struct, frozen=True, array_like=True, tag=10):
     operator: str
     comment: str
     stamp: ActionStamp | None = None
+    fed_ms: int | None = None
 
 
 class ClockNote(Struct, frozen=True, array_like=True, tag=30):
@@ -103,6 +108,10 @@ class ClockNote(Struct, frozen=True, array_like=True, tag=30):
     now_ms: int
     lag_ms: int
     """How far the rounds' times are behind that clock, as with a slow logger."""
+
+
+class FedClockNote(ClockNote, frozen=True, tag=31):
+    """The same for the fed side beside a mesh."""
 
 
 Action = Act | Pin | PlanWorks | EndWorks
@@ -116,7 +125,7 @@ def as_asked(action: Action) -> Action:
         action = structs.replace(action, first_round_ms=0)
     elif isinstance(action, Act):
         action = structs.replace(action, seen_notes=None)
-    return structs.replace(action, stamp=None)
+    return structs.replace(action, stamp=None, fed_ms=None)
 
 
 def encode_note(note: Content) -> bytes:

@@ -13,12 +13,22 @@ from msgspec.structs import replace
 
 from oddspan.alarms.absences import absence_severity
 from oddspan.alarms.drifts import DAY_MS, SHOWN_DRIFTS, DriftCheck
-from oddspan.alarms.events import GROUP, AlarmId, Rise, Shelf, StoredAction, StoredAlarm, StoredEvent
+from oddspan.alarms.events import (
+    BY_FED_TIME,
+    GROUP,
+    AlarmId,
+    Rise,
+    Shelf,
+    StoredAction,
+    StoredAlarm,
+    StoredEvent,
+)
 from oddspan.alarms.latch import Latch, LogPlace, OperatorState, Seen
 from oddspan.alarms.notes import Act
 from oddspan.alarms.rules import LATCHED, Step, Tracker
 from oddspan.alarms.samples import under
 from oddspan.alarms.stretches import common, is_among, union, without
+from oddspan.alarms.works import WorksSchedule
 from oddspan.api.models import ChangeKind
 from oddspan.log.decision import ChannelVerdict, Decision, Ranges, count_of, ranges
 from oddspan.site.model import Site
@@ -68,6 +78,10 @@ class Panel(Struct, omit_defaults=True):
     """Absences that it had cleared, and that the saved events have not. They clear with the next round."""
     fed: Tracker | None = None
     """Of the fed channels beside a mesh. It goes by their rounds, so neither side waits for the other."""
+    ended_ms: dict[str, int] = field(default_factory=dict)
+    """By id, when the fed alarms among the `ended` did. The mesh's rounds do not tell."""
+    risen: set[str] = field(default_factory=set)
+    """The active alarms that have risen since it was `restored`."""
 
     @property
     def trackers(self) -> list[Tracker]:
@@ -81,6 +95,14 @@ class Panel(Struct, omit_defaults=True):
     def revision(self) -> int:
         """The latest under which either side has had a round."""
         return max(each.revision for each in self.trackers)
+
+    @property
+    def booked(self) -> set[int]:
+        """The ids of the works that are not over on every side."""
+        return {works_id for each in self.trackers for works_id in each.schedule.bookings}
+
+    def schedule_of(self, fed: bool) -> WorksSchedule:
+        return (self._fed_tracker() if fed else self.tracker).schedule
 
     def tracker_of(self, name: str) -> Tracker:
         """Of an active alarm."""
@@ -107,7 +129,10 @@ class Panel(Struct, omit_defaults=True):
             self.once_seen.add(alarm.id)
         elif event.change in ("raised", "cleared"):
             self.once_seen.discard(alarm.id)
+        if event.change == "raised" and self.restored:
+            self.risen.add(alarm.id)
         if event.change == "cleared":
+            self.risen.discard(alarm.id)
             self.note_end(alarm, event.round)
         changed = [alarm]
         if event.change == "raised" and not alarm.escalation:
@@ -120,8 +145,10 @@ class Panel(Struct, omit_defaults=True):
 
     def note_end(self, alarm: StoredAlarm, round: int) -> None:
         self.ended.append((alarm.origin.alarm, alarm.last_rise.sensors, round))
+        if alarm.cleared_ms:
+            self.ended_ms[alarm.id] = alarm.cleared_ms
         while len(self.ended) > ENDED_ALARMS or self.ended[0][2] < round - _ENDED_ROUNDS:
-            del self.ended[0]
+            self.ended_ms.pop(str(self.ended.pop(0)[0]), None)
 
     def restate(self, alarm: StoredAlarm) -> None:
         name, tag = alarm.id, alarm.tag
@@ -186,23 +213,24 @@ class Panel(Struct, omit_defaults=True):
 
         No earlier verdict is under a later revision than `latest`, though the rounds may not have reached it.
         """
-        tracker, excused = self.tracker, None
+        tracker = self.tracker
         if decision.fed:
-            tracker, schedule = self._fed_tracker(), self.tracker.schedule
+            tracker = self._fed_tracker()
             is_past = tracker.chronology.has_passed(decision) or decision.revision < tracker.revision
             decision = replace(decision.numbered(self._round), in_turn=decision.in_turn and not is_past)
-            excused = schedule.out_of_service_at(decision.time_ms and decision.time_ms - schedule.lag_ms)
+            self._share_works(tracker.schedule, site)
         if decision.status == "refused" and not decision.in_turn:
             return []
         heed = self._heed(lambda name: name in self.paged or find(name))
         latest = latest if latest and latest.revision > site.revision else site
-        step = tracker.take(decision, site, heed, note, latest, excused)
+        step = tracker.take(decision, site, heed, note, latest)
         self.paged |= {str(rise.alarm): rise.alarm.raised for rise in step.raised}
         if not decision.fed:
             return self._events_of(step)
         # A late verdict's events bear the time of its own side's last round, as the mesh may be far behind.
         time_ms = max(decision.time_ms or 0, tracker.chronology.newest_ms or 0)
-        events = self._events_of(step, time_ms)
+        freed, events = self._unshelve(self.run_out(time_ms, fed=True) if decision.in_turn else ())
+        events += self._events_of(step, time_ms) + self._unmute(freed, note)
         events += self._raise_restored_absences(tracker, decision) if decision.in_turn else []
         return [replace(each, time_ms=time_ms) for each in events]
 
@@ -274,15 +302,21 @@ class Panel(Struct, omit_defaults=True):
             return f"the alarm of {site.names[alarm.origin.alarm.sensor]} {why}"
         return f"the alarm “{self._title(alarm, site)}” {why}"
 
-    def take_act(self, act: Act, note: int, deed: StoredAction, find: Find) -> list[StoredEvent]:
-        """For an act that has no `refusal`."""
+    def take_act(
+        self, act: Act, note: int, deed: StoredAction, find: Find, fed_shelf: Shelf | None = None
+    ) -> list[StoredEvent]:
+        """For an act that has no `refusal`. The fed side's alarms get the `fed_shelf`, not the deed's."""
         named = [alarm for alarm in self._named(act, find) if not self._objection(act, alarm)]
         if act.change in ("shelved", "unshelved"):
             named = [alarm for alarm in named if deed.shelf or alarm.tag in self.shelves]
             moved = {each.id: each for alarm in named for each in self._sharing_a_shelf(alarm, deed.shelf)}
             others = [moved[name] for name in sorted(moved.keys() - {alarm.id for alarm in named})]
+            fed = {each.tag for each in named + others if fed_shelf and self.is_fed(each)}
             events = [
-                self._record(act.change, replace(each, shelf=deed.shelf), note) for each in named + others
+                self._record(
+                    act.change, replace(each, shelf=fed_shelf if each.tag in fed else deed.shelf), note
+                )
+                for each in named + others
             ]
             return events + self._unmute(named + others, note)
         events = []
@@ -293,27 +327,36 @@ class Panel(Struct, omit_defaults=True):
             first = note if alarm.acknowledged is None else alarm.acknowledged
             events.append(self._record(act.change, replace(alarm, acknowledged=first), note))
             if act.reset:
-                self.tracker_of(alarm.id).reset(alarm.origin.alarm)
+                (tracker := self.tracker_of(alarm.id)).reset(alarm.origin.alarm)
                 reason = f"reset by {act.operator or 'an operator'}"
                 ended = replace(events[-1].alarm, cleared=self._round, resettable=False, reason=reason)
-                events.append(self._record("cleared", ended, note))
+                time_ms = tracker.chronology.newest_ms if tracker is self.fed else None
+                events.append(self._record("cleared", replace(ended, cleared_ms=time_ms), note))
         return events
 
-    def take_time(self, now_ms: int, note: int | None) -> list[StoredEvent]:
+    def is_fed(self, alarm: StoredAlarm) -> bool:
+        """Whether the fed side follows it, or has ended it."""
+        return alarm.cleared_ms is not None or self.tracker_of(alarm.id) is self.fed
+
+    def names_only_fed(self, act: Act, find: Find) -> bool:
+        return all(map(self.is_fed, named)) if (named := self._named(act, find)) else False
+
+    def take_time(self, now_ms: int, note: int | None, fed: bool = False) -> list[StoredEvent]:
         """By the stations' clock."""
-        freed, events = self._unshelve(self.run_out(now_ms))
+        freed, events = self._unshelve(self.run_out(now_ms, fed))
         return [replace(each, time_ms=now_ms) for each in events + self._unmute(freed, note)]
 
-    def run_out(self, time_ms: int) -> set[str]:
-        """The tags of the shelves that are over by then."""
-        return {tag for tag, own in self.shelves.items() if own.until_ms and own.until_ms <= time_ms}
+    def run_out(self, time_ms: int, fed: bool = False) -> set[str]:
+        """The tags of that side's shelves that are over by then."""
+        shelves = ((tag, own) for tag, own in self.shelves.items() if (own.until_round == BY_FED_TIME) == fed)
+        return {tag for tag, own in shelves if own.until_ms and own.until_ms <= time_ms}
 
     def take_restore(self, rounds: int, notes: int, note: int) -> list[StoredEvent]:
         """The log went on from so many rounds and notes, and may have lost any action on its alarms.
 
         So older shelves end, and the next listings of an older alarm are a second failure.
         """
-        self.restored = rounds, notes
+        self.restored, self.risen = (rounds, notes), set()
         freed, events = self._unshelve(tag for tag, shelf in self.shelves.items() if shelf.act < notes)
         for alarm in map(self.alarms.__getitem__, self.latches):
             if self._is_restored(alarm):
@@ -331,6 +374,12 @@ class Panel(Struct, omit_defaults=True):
         self.fed.rounds = self._round + 1
         return self.fed
 
+    def _share_works(self, fed: WorksSchedule, site: Site) -> None:
+        """The mesh's works can gain fed sensors by a revision, and 0.5.0 booked all works there."""
+        for works_id, booking in self.tracker.schedule.bookings.items():
+            if works_id not in fed.over and common(booking.sensors, site.with_both_sides.fed):
+                fed.bookings.setdefault(works_id, booking)
+
     def _side_of(self, rise: Rise, site: Site) -> tuple[Tracker, Site]:
         if is_fed(rise, site):
             return self._fed_tracker(), site.side(True)
@@ -341,7 +390,7 @@ class Panel(Struct, omit_defaults=True):
         rounds, notes = self.restored or (0, 0)
         rose = alarm.escalation[0] if alarm.escalation else alarm.origin.alarm.raised
         is_seen = alarm.shelf or (alarm.acknowledged is not None and alarm.acknowledged >= notes)
-        return rose < rounds and not is_seen
+        return rose < rounds and not (is_seen or alarm.id in self.risen)
 
     def _raise_restored_absences(self, tracker: Tracker, decision: Decision) -> list[StoredEvent]:
         """Their sensors may have come back and failed again in what was lost, under an alarm that is gone."""
@@ -350,10 +399,15 @@ class Panel(Struct, omit_defaults=True):
         return [self._raise(each.last_rise._replace(escalated=True)) for each in restored]
 
     def _ended_since(self, rise: Rise) -> list[tuple[AlarmId, Ranges]]:
-        """Those of its kind that have ended after its round."""
-        name = rise.alarm
+        """Those of its kind that have ended after its round or, on the fed side, after its time."""
+        name, rose_ms = rise.alarm, None if rise.late else rise.time_ms
+
+        def is_later(other: AlarmId, round: int) -> bool:
+            ended_ms = self.ended_ms.get(str(other))
+            return ended_ms >= rose_ms if ended_ms and rose_ms else round > name.raised
+
         alike = (each for each in self.ended if each[0].kind == name.kind and each[0] != name)
-        return [(other, sensors) for other, sensors, round in alike if round > name.raised]
+        return [(other, sensors) for other, sensors, round in alike if is_later(other, round)]
 
     def _over_since(self, rise: Rise) -> Ranges:
         return union(*(sensors for _, sensors in self._ended_since(rise)))
@@ -420,7 +474,9 @@ class Panel(Struct, omit_defaults=True):
         """The count of rounds ends a shelf where the times have gone back, and no clock is kept."""
         schedule, outlived, self.outlived = self.tracker.schedule, self.outlived, set()
         timed = self.run_out(schedule.time_ms(self._round, site)) if schedule.dated else set()
-        shelves = self.shelves.items()
+        shelves = (
+            (t, own) for t, own in self.shelves.items() if own.until_round != BY_FED_TIME or not site.fed
+        )
         return timed | {t for t, own in shelves if self._round >= own.until_round or (t, own.act) in outlived}
 
     def _unshelve(self, tags: Iterable[str]) -> tuple[list[StoredAlarm], list[StoredEvent]]:

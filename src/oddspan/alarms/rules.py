@@ -105,26 +105,25 @@ class Tracker(Struct, omit_defaults=True):
         heed: OperatorState = UNHEEDED,
         note: int | None = None,
         latest: Site | None = None,
-        out_of_service: Ranges | None = None,
     ) -> Step:
         """`site` is under the decision's revision. Skipped rounds are unknown.
 
         A late verdict has a `note`, and the `latest` site. So has a fed round, which bears the number of the
-        mesh's last. The mesh's tracker has the works, so it is told who is out of service.
+        mesh's last.
         """
         step, late = Step([], {}, []), note is not None and not decision.in_turn
         site, latest = site.side(decision.fed), (latest or site).side(decision.fed)
         if self.chronology.newest is None:
             self._begin(self.rounds - 1 if late else decision.round - 1)
         if late:
-            excused = out_of_service or self.schedule.out_of_service_at(decision.time_ms)
+            excused = self.schedule.out_of_service_at(decision.time_ms)
         else:
             assert decision.round >= self.rounds or decision.fed
             self.rounds = decision.round + 1
             # Rounds may skip a revision, but what it changed is still put down to it.
             for revised in site.revisions_after(self.revision):
                 self._revise(revised, step)
-            excused = self.excused_sensors = out_of_service or self.schedule.take(decision, site)
+            excused = self.excused_sensors = self.schedule.take(decision, site)
             self.runs.take(decision, site, only_absences=True)
         instant, latest = self.chronology.place(decision, site, late), latest if late else site
         verdict = self.outliers.read(

@@ -3,6 +3,8 @@
 Works keep their dates, which are those of the site's clock. They excuse the verdicts that were taken in
 them, however long those took to come. If the records' clock is slow, a `ClockNote` has said by how much.
 Like every action they count from their place in the log, so they never reach back into a saved round.
+
+Each side has a schedule of its own, with the works that have any of its sensors.
 """
 
 from collections.abc import Iterable
@@ -12,6 +14,7 @@ import numpy as np
 from msgspec import Struct, field
 
 from oddspan.alarms.notes import ActionStamp, PlanWorks
+from oddspan.alarms.stretches import common, without
 from oddspan.api.models import Region
 from oddspan.log.decision import Decision, Ranges, ranges
 from oddspan.site.model import Site, ranges_of
@@ -98,6 +101,11 @@ class WorksSchedule(Struct, omit_defaults=True):
         assert self.dated
         return self.dated[1] + int((round - self.dated[0]) * self.step(site) + 0.5)
 
+    @property
+    def next_round(self) -> int:
+        """For a fed side, whose rounds bear the mesh's numbers."""
+        return self.dated[0] + 1 if self.dated else 1
+
     def step(self, site: Site) -> float:
         """In milliseconds."""
         return self.step_ms or 1000 * site.round_seconds
@@ -113,6 +121,14 @@ class WorksSchedule(Struct, omit_defaults=True):
 def works_name(works_id: int) -> str:
     """What their events have in place of an alarm's id."""
     return f"works-{works_id}"
+
+
+def sides_of(works: PlanWorks, site: Site) -> list[bool]:
+    """For each side that has any of their sensors, whether it is the fed one. The mesh comes first."""
+    sensors = Booking(0, 0, works.sensors, works.region, []).placed(site).sensors
+    if not (site.has_sides and common(sensors, site.fed)):
+        return [False]
+    return [False, True] if without(sensors, site.fed) else [True]
 
 
 def sensors_in(region: Region, site: Site) -> Ranges:

@@ -467,6 +467,7 @@ class Action:
     """What an operator did after `round`, and when by the site's time.
 
     A shelving ends with the first round from `until` on, which was expected to be `until_round`.
+    That of a fed alarm beside a mesh has no such number.
     """
 
     change: Literal[ActionKind, WorksKind]

@@ -257,7 +257,7 @@ class Episodes:
         return [(PIN.decode(body), _DEED.decode(deed)) for body, deed in rows]
 
     def works(self, offset: int, limit: int) -> list[Planned]:
-        live = self.tracker.schedule.bookings
+        live = self.memory.panel.booked
         ordered = sorted(self.memory.works.values(), key=lambda each: (each.id not in live, -each.id))
         return ordered[offset:][:limit]
 

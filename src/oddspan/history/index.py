@@ -281,7 +281,7 @@ class AlarmIndex(Episodes):
     def _overrule(self) -> None:
         """The judge takes over the saved alarms, and keeps its own counts."""
         own, panel = self.memory.panel, Panel(self.tracker, restored=self.memory.panel.restored)
-        panel.fed = own.fed
+        panel.fed, panel.ended_ms, panel.risen = own.fed, own.ended_ms, own.risen
         for alarm in self.open_alarms():
             panel.restate(alarm)
             if alarm.shelf:
@@ -292,7 +292,7 @@ class AlarmIndex(Episodes):
         panel.uncleared = [name for name in active if name in over]
         panel.ended, panel.unraised = own.ended, self._unraised(own)
         if panel.unraised:
-            panel.ended = []
+            panel.ended, panel.ended_ms = [], {}
             for alarm in self.last_ended(ENDED_ALARMS):
                 panel.note_end(alarm, alarm.cleared or 0)
         panel.unpaged, panel.once_seen = self._unpaged(own, panel), own.once_seen & panel.alarms.keys()
@@ -330,22 +330,30 @@ class AlarmIndex(Episodes):
 
     def _take_over_works(self) -> None:
         """Saved works keep their ids and their ends. Its own judging knows how far they have run."""
-        schedule, saved = self.tracker.schedule, self.saved_works()
-        own, live, over = (
-            {each.nonce: each for each in self.memory.works.values()},
-            schedule.bookings,
-            schedule.over,
-        )
-        nonces, schedule.bookings, schedule.over = {each.nonce for each in saved.values()}, {}, {}
+        saved, own = self.saved_works(), {each.nonce: each for each in self.memory.works.values()}
+        nonces = {each.nonce for each in saved.values()}
         unsaved = {each.id: each for each in own.values() if each.nonce not in nonces}
-        self.memory.works = {}
-        for works_id, works in sorted((unsaved | saved).items()):
-            found = own.get(works.nonce)
-            self.memory.works[works_id] = works = works._replace(booking=(found or works).booking)
-            if found and found.id in over and (works.ended or not found.ended):
-                schedule.over[works_id] = over[found.id]
-            elif not works.ended or (found and found.ended and found.id in live):
-                schedule.bookings[works_id] = live.get(found.id, works.booking) if found else works.booking
+        self.memory.works = {
+            works_id: works._replace(booking=own.get(works.nonce, works).booking)
+            for works_id, works in sorted((unsaved | saved).items())
+        }
+        schedules = [each.schedule for each in self.memory.panel.trackers]
+        known = [(each.bookings, each.over) for each in schedules]
+        anywhere = {works_id for live, over in known for works_id in (*live, *over)}
+        for schedule, (live, over) in zip(schedules, known, strict=True):
+            schedule.bookings, schedule.over = {}, {}
+            for works_id, works in self.memory.works.items():
+                found = own.get(works.nonce)
+                if found and found.id in anywhere:
+                    is_its_own = found.id in live or found.id in over
+                else:
+                    is_its_own = schedule is self.tracker.schedule
+                if found and found.id in over and (works.ended or not found.ended):
+                    schedule.over[works_id] = over[found.id]
+                elif is_its_own and (not works.ended or (found and found.ended and found.id in live)):
+                    schedule.bookings[works_id] = (
+                        live.get(found.id, works.booking) if found else works.booking
+                    )
 
     def _recall_shelves(self) -> None:
         """By the saved events, as the checkpoints of 0.4.0 do not say."""

@@ -12,7 +12,7 @@ import msgspec
 
 from oddspan.alarms.absences import absence_severity
 from oddspan.alarms.drifts import DAY_MS, StoredDrift
-from oddspan.alarms.events import Rise, StoredAction, StoredAlarm, StoredSample
+from oddspan.alarms.events import BY_FED_TIME, Rise, StoredAction, StoredAlarm, StoredSample
 from oddspan.alarms.judge import ChargeReport, Planned
 from oddspan.alarms.limits import Incident
 from oddspan.alarms.notes import Pin
@@ -330,18 +330,28 @@ class AlarmViews(Views):
             self.under()._site.names[pin.sensor], pin.pinned, **vars(self._signature(deed))
         )
 
-    def works(self, episodes: Episodes, listed: Iterable[Planned], now_ms: int | None) -> list[models.Works]:
-        schedule, latest = episodes.tracker.schedule, self.under()
+    def works(
+        self, episodes: Episodes, listed: Iterable[Planned], now_ms: int | None, fed_ms: int | None = None
+    ) -> list[models.Works]:
+        """`now_ms` and `fed_ms` are the true time, for each side that goes by it."""
+        panel, latest = episodes.memory.panel, self.under()
+        sides = [(panel.tracker.schedule, episodes.rounds, now_ms)]
+        if panel.fed:
+            sides.append((panel.fed.schedule, panel.fed.schedule.next_round, fed_ms))
 
         def state(works: Planned) -> Literal["planned", "active", "over"]:
-            earliest_ms = schedule.earliest_ms(episodes.rounds, episodes.site, now_ms)
-            if (
-                works.ended
-                or works.id not in schedule.bookings
-                or (now_ms and works.booking.end_ms <= now_ms)
-            ):
-                return "over"
-            return "active" if works.booking.start_ms <= earliest_ms else "planned"
+            have_begun = [
+                own.start_ms <= schedule.earliest_ms(next_round, episodes.site, true_ms)
+                for schedule, next_round, true_ms in sides
+                if (own := schedule.bookings.get(works.id)) and not (true_ms and own.end_ms <= true_ms)
+            ]
+            return "over" if works.ended or not have_begun else "active" if any(have_begun) else "planned"
+
+        def over_round(works: Planned) -> int | None:
+            rounds = [each.over[works.id] for each, _, _ in sides if works.id in each.over]
+            if rounds and works.id not in panel.booked:
+                return max(rounds)
+            return works.ended.round + 1 if works.ended else None
 
         return [
             models.Works(
@@ -353,7 +363,7 @@ class AlarmViews(Views):
                 region=each.booking.region,
                 planned=self._signature(each.planned),
                 ended=self._signature(each.ended) if each.ended else None,
-                over_round=schedule.over.get(each.id, each.ended.round + 1 if each.ended else None),
+                over_round=over_round(each),
             )
             for each in listed
         ]
@@ -424,6 +434,7 @@ class AlarmViews(Views):
                 self._times.expected(until_round, deed.round) if until_ms is None else self.moment(until_ms)
             )
         signed = self._signature(deed).time, deed.operator, deed.comment
+        until_round = None if until_round == BY_FED_TIME else until_round
         return models.Action(deed.change, max(deed.round, 0), *signed, until_round, until)
 
     def _channel(self, rise: Rise, settings: models.ChannelInfo | None) -> str | None:

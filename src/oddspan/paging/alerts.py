@@ -40,11 +40,13 @@ def alert_of(alarm: Alarm | Change, cluster: dict[str, str], dashboard: str) -> 
     """`cluster` has the labels that all its alerts bear. A `Change` is a rise that is not saved yet."""
     if isinstance(alarm, Change):
         name, round, time, reading = alarm.alarm, alarm.round, alarm.time, alarm.reading
+        time, is_again = alarm.beyond.time if alarm.beyond else time, alarm.escalated
     else:
         name, round, time, reading = alarm.id, alarm.raised_round, alarm.raised, alarm.reading
         if again := alarm.beyond or alarm.escalated:
             round, time = again.round, again.time
         reading = alarm.escalated.reading if alarm.escalated else reading
+        is_again = bool(alarm.escalated) or time != alarm.raised
     sensors, place, newest = alarm.sensors, alarm.place, alarm.beyond.newest if alarm.beyond else None
     names = first_few(sensors.names, _NAMED, sensors.count)
     shown = newest or reading
@@ -56,6 +58,8 @@ def alert_of(alarm: Alarm | Change, cluster: dict[str, str], dashboard: str) -> 
         **cluster,
         "alarm": name,
         "round": str(round),
+        # Such a rise bears the last round of the mesh, which may be that of the rise before.
+        "again": time if is_again and (alarm.fed or alarm.late) else None,
         "kind": alarm.kind,
         "severity": str(alarm.severity),
         "channel": alarm.channel,

@@ -234,6 +234,7 @@ def as_ahead(
         if event.change == "raised":
             change, rise = views.change(NumberedEvent(0, event, None)), event.rise
             when = views.pending_time(pending) if pending else change.time
+            when = views.moment(rise.time_ms) if rise.time_ms else when
             time_ms = pending.time_ms if pending and not rise.late else None
             page = EarlyPage.of(rise, history, logged)._replace(time_ms=time_ms)
             found.append(Ahead(replace(change, change="unsaved_raised", time=when), page))

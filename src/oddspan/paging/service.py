@@ -38,15 +38,17 @@ class Alerting:
         self.unsaved = UnsavedAlarms(backend, self.watch, self.indexer, self.views)
         self.fetching = Fetching(backend, self.watch, self.indexer)
         self._pager = Pager(options, backend, self.watch, self.indexer, self.unsaved, self.views)
-        self.timekeeper = Timekeeper(self._pager, self.true_ms)
+        self.timekeeper = Timekeeper(self._pager, self.true_ms, fed=False)
+        self._fed_timekeeper = Timekeeper(self._pager, self.true_ms, fed=True)
         self.webhook = Webhook(options, self._pager) if options.webhook else None
         dashboard = options.stations.get(self.watch.status.name, "")
         self.alertmanagers = [Alertmanager(url, dashboard, self._pager) for url in options.alertmanagers]
         self.stalls = Stalls(backend, self.watch, self.indexer, self.webhook, self.alertmanagers)
 
-    def true_ms(self, wall_s: float) -> int | None:
-        """The true time, if rounds are dated by it. Otherwise the site's time passes only with its rounds."""
-        is_true = self._is_real_time and self._backend.site.start is None
+    def true_ms(self, wall_s: float, fed: bool = False) -> int | None:
+        """The true time, if that side's rounds are dated by it. Otherwise its time passes only with them."""
+        site = self._backend.site
+        is_true = self._is_real_time and (site.has_sides if fed else site.start is None)
         return 1000 * int(wall_s - self._backend.clock_error_s()) if is_true else None
 
     async def run(self) -> None:
@@ -55,6 +57,7 @@ class Alerting:
             self.indexer.run(),
             self.stalls.run(),
             self.timekeeper.run(),
+            self._fed_timekeeper.run(),
             self._tell_wanted(),
         ]
         if senders := [each.run() for each in (self.webhook, *self.alertmanagers) if each]:
@@ -81,19 +84,21 @@ class Alerting:
 
         They end now, so they still excuse the lost rounds that a feed judges again.
         """
-        now_ms = self.timekeeper.now_ms()
+        now_ms, fed_ms = self.timekeeper.now_ms(), self._fed_timekeeper.now_ms()
 
         def under_way(index: AlarmIndex) -> tuple[list[int], ActionStamp]:
             older = (
                 each for each in index.memory.works.values() if (index.first_with(each.nonce) or 0) < notes
             )
-            active = [each.id for each in self.views.works(index, older, now_ms) if each.state == "active"]
+            shown = self.views.works(index, older, now_ms, fed_ms)
+            active = [each.id for each in shown if each.state == "active"]
             return active, ActionStamp(self.views.time_ms(0), now_ms, index.tracker.schedule.step_ms)
 
         active, stamp = await self._pager.ask(under_way)
         for works in active:
             name = f"works-after-{mark}-{works}"
-            await self._pager.save(encode_note(EndWorks(name.encode(), works, "", _RESTORED, stamp)), name)
+            note = EndWorks(name.encode(), works, "", _RESTORED, stamp, fed_ms)
+            await self._pager.save(encode_note(note), name)
 
     def _notes_among(self, records: int) -> int:
         """How many of the log's first so many records are notes."""

@@ -9,17 +9,21 @@ import asyncio
 from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
+from datetime import datetime
 from time import time as wall_s
 from typing import Final, NamedTuple
 
 import msgspec
 
-from oddspan.alarms.notes import ClockNote
+from oddspan.alarms.notes import ClockNote, FedClockNote
 from oddspan.alarms.reading import first_rounds
 from oddspan.api.backend import Unavailable
+from oddspan.api.models import Status
+from oddspan.api.times import unix_ms
 from oddspan.history.index import AlarmIndex
 from oddspan.log.database import StoreError
 from oddspan.log.decision import LACKS_RECORDS, Decision
+from oddspan.log.late import fed_id, verdict_of
 from oddspan.paging.pager import Pager
 
 STEADY_ROUNDS: Final = 4
@@ -60,37 +64,48 @@ class RecordsLag:
 
 
 class Timekeeper:
-    def __init__(self, pager: Pager, true_ms: Callable[[float], int | None]) -> None:
-        self._pager, self._true_ms = pager, true_ms
-        self._lag = RecordsLag(1000 * pager.backend.site.round_seconds)
+    """Of one side."""
+
+    def __init__(self, pager: Pager, true_ms: Callable[[float, bool], int | None], fed: bool) -> None:
+        self._pager, self._true_ms, self._fed = pager, true_ms, fed
+        self._lag: RecordsLag | None = None
         self._rounds = 0
         self.lag_ms = 0
         """As the log has it."""
 
     def now_ms(self) -> int | None:
-        return self._true_ms(wall_s())
+        return self._true_ms(wall_s(), self._fed)
 
     async def run(self) -> None:
         while True:
             status = self._pager.watch.status
             if status.serving and (now_ms := self.now_ms()) is not None:
                 with suppress(Unavailable, StoreError):
-                    await self._look(now_ms)
+                    await self._look(status, now_ms)
             await self._pager.pause(status)
 
-    async def _look(self, now_ms: int) -> None:
+    async def _look(self, status: Status, now_ms: int) -> None:
         def logged(index: AlarmIndex) -> tuple[int, bool]:
-            return index.tracker.schedule.lag_ms, bool(index.memory.panel.run_out(now_ms))
+            panel = index.memory.panel
+            tracker = panel.fed if fed else panel.tracker
+            return tracker.schedule.lag_ms if tracker else 0, bool(panel.run_out(now_ms, fed))
 
-        pager, rounds = self._pager, self._pager.watch.rounds
-        if rounds != self._rounds:
-            self._lag.take(await asyncio.to_thread(self._decision, rounds - 1), now_ms)
+        pager, fed = self._pager, self._fed
+        self._lag = self._lag or RecordsLag(1000 * pager.backend.site.side(fed).round_seconds)
+        if (rounds := pager.saved("fed" if fed else "rounds")) != self._rounds:
+            self._lag.take(await asyncio.to_thread(self._last, status, rounds), now_ms)
             self._rounds = rounds
         self.lag_ms, has_run_out = await pager.ask_of_saved(logged)
         lag_ms = self._lag.in_place_of(self.lag_ms)
         if pager.leads and (has_run_out or lag_ms != self.lag_ms):
-            await pager.save(msgspec.msgpack.encode(ClockNote(now_ms, lag_ms)))
+            await pager.save(msgspec.msgpack.encode((FedClockNote if fed else ClockNote)(now_ms, lag_ms)))
 
-    def _decision(self, round: int) -> Decision:
-        (entry,) = first_rounds(self._pager.backend, range(round, round + 1))
-        return Decision.decode(entry.body, explained=False)
+    def _last(self, status: Status, rounds: int) -> Decision:
+        """Numbered among the rounds of its side."""
+        backend = self._pager.backend
+        if not self._fed:
+            return Decision.decode(first_rounds(backend, range(rounds - 1, rounds))[0].body, explained=False)
+        last_ms = unix_ms(datetime.fromisoformat(status.last_fed)) if status.last_fed else 0
+        for note in backend.fed(fed_id(last_ms), 1):
+            return verdict_of(note).numbered(rounds - 1)
+        raise Unavailable("this station is copying its log again")

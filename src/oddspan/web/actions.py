@@ -85,7 +85,7 @@ async def save_once(
         await catch_up_or_mark(station)
     else:
         stamp = await asyncio.to_thread(_stamp, station, last_round)
-        saved = await _save(station, structs.replace(note, stamp=stamp))
+        saved = await _save(station, structs.replace(note, stamp=stamp, fed_ms=station.now_ms(fed=True)))
     body, refusal = saved
     if not _repeats(note, decode_note(body), station.backend.site.round_seconds):
         raise HTTPException(422, KEY_IS_TAKEN)

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Callable
 from contextlib import suppress
+from datetime import datetime
 from typing import Annotated, Final
 
 from fastapi import APIRouter, HTTPException, Response
@@ -10,7 +11,7 @@ from pydantic import BaseModel, ConfigDict, Field, FiniteFloat
 
 from oddspan.alarms import notes
 from oddspan.alarms.judge import Planned
-from oddspan.alarms.works import sensors_in
+from oddspan.alarms.works import sensors_in, sides_of
 from oddspan.api.models import Region, Works
 from oddspan.api.times import unix_ms
 from oddspan.history.index import AlarmIndex
@@ -86,8 +87,7 @@ async def plan_works(station: Station, request: Planning, idempotency_key: Key =
         )
 
     def fault() -> str | None:
-        next_ms = station.views.time_ms(station.watch.rounds)
-        now = station.views.moment(now_ms := max(next_ms, station.now_ms() or next_ms))
+        now = station.views.moment(now_ms := _earliest_ms(station, sides_of(note, station.backend.site)[0]))
         start_ms, end_ms = note.period(now_ms)
         site, listed = station.backend.site, list(members(note.sensors))
         if retired := [each for each, used in zip(listed, site.in_use(listed), strict=True) if not used]:
@@ -129,6 +129,17 @@ async def end_works(station: Station, request: Ending, idempotency_key: Key = No
     return await _one(station, request.id)
 
 
+def _earliest_ms(station: Station, fed: bool) -> int:
+    """When that side's next round can begin."""
+    now_ms, last_fed = station.now_ms(fed), station.watch.status.last_fed
+    if not fed:
+        return max(station.views.time_ms(station.watch.rounds), now_ms or 0)
+    if last_fed is None:
+        return now_ms or station.views.time_ms(0)
+    round_ms = round(1000 * station.backend.site.side(True).round_seconds)
+    return max(unix_ms(datetime.fromisoformat(last_fed)) + round_ms, now_ms or 0)
+
+
 def _meant(station: Station, typed: str) -> int:
     """As in a site's tables, other letter case finds a name too, if only one fits."""
     site = station.backend.history().site
@@ -147,5 +158,5 @@ async def _one(station: Station, works_id: int) -> Response:
 
 
 async def _shown(station: Station, which: Callable[[AlarmIndex], list[Planned]]) -> list[Works]:
-    now_ms = station.now_ms()
-    return await station.ask(lambda index: station.views.works(index, which(index), now_ms))
+    now_ms, fed_ms = station.now_ms(), station.now_ms(fed=True)
+    return await station.ask(lambda index: station.views.works(index, which(index), now_ms, fed_ms))

@@ -117,8 +117,8 @@ class WebService:
             self.uncompared.run(),
         )
 
-    def now_ms(self) -> int | None:
-        return self.alerting.true_ms(wall_s())
+    def now_ms(self, fed: bool = False) -> int | None:
+        return self.alerting.true_ms(wall_s(), fed)
 
     def require_serving(self) -> None:
         self.watch.refresh()

@@ -1,0 +1,189 @@
+"""The fed side has its own rounds and its own time, whether the mesh beside it is live, dated or dead."""
+
+from contextlib import closing
+
+import numpy as np
+import pytest
+from msgspec import msgpack, structs
+
+from harness.side_trials import START_MS, STEP_S, two_sided, verdict
+from harness.web import pagers
+from harness.web.alarms import post, set_clock, states
+from harness.web.fake import Log, indexed, save_findings, served
+from harness.web.helpers import answered, eventually, http
+from oddspan.alarms.findings import Paged, Started
+from oddspan.alarms.notes import Act, ActionStamp, EndWorks, FedClockNote, PlanWorks
+from oddspan.alarms.panel import Panel
+from oddspan.api.times import iso
+from oddspan.paging.service import Alerting
+
+impatient = pagers.impatient
+SOUND, STEP_MS, YEAR_MS = np.full(9, 600.0), 1000 * STEP_S[True], 365 * 86_400_000
+MESHES = {"dead": None, "live": 0, "dated in the past": -YEAR_MS, "dated in the future": YEAR_MS}
+
+
+def damaged(by):
+    return [600 + by, *SOUND[1:]]
+
+
+def fed_ms(tick):
+    return START_MS + STEP_MS * tick
+
+
+class Story:
+    """Fed rounds and actions in real time. The mesh makes four rounds to each, so much off in its dates."""
+
+    def __init__(self, log, off_ms):
+        self.log, self.off_ms, self.tick = log, off_ms, -1
+        log.save(verdict(log.site, False, 0, SOUND))
+
+    def play(self, rounds, values=SOUND, unreached=()):
+        for _ in range(rounds):
+            self.tick += 1
+            self.log.save_late(verdict(self.log.site, True, self.tick, values, unreached))
+            for _ in range(0 if self.off_ms is None else 4):
+                made = verdict(self.log.site, False, self.log.tip.rounds, SOUND)
+                self.log.save(structs.replace(made, time_ms=made.time_ms + self.off_ms))
+
+    def act(self, action):
+        now_ms = fed_ms(self.tick) + 1000
+        stamp = ActionStamp(START_MS, None if self.off_ms else now_ms, 30_000)
+        self.log.save_note(msgpack.encode(structs.replace(action, stamp=stamp, fed_ms=now_ms)))
+
+    def events(self, *changes):
+        """Each with the tick of its time."""
+        with closing(indexed(self.log)) as index:
+            found = [each.event for each in index.events(0, 1000) if hasattr(each, "event")]
+        return [
+            (each.change, each.alarm.origin.alarm.kind, (each.time_ms - START_MS) // STEP_MS)
+            for each in found
+            if each.change in changes
+        ]
+
+    @property
+    def alarm(self):
+        with closing(indexed(self.log)) as index:
+            (name,) = index.memory.panel.alarms
+        return name
+
+
+@pytest.fixture(params=MESHES)
+def story(request, tmp_path):
+    return Story(Log(two_sided(tmp_path)), MESHES[request.param])
+
+
+def test_a_fed_shelf_ends_by_the_fed_rounds_and_what_rose_under_it_pages(story):
+    story.play(3, damaged(-100))
+    story.act(Act(b"1", (story.alarm,), "", "", lasts_ms=10 * STEP_MS))
+    story.play(15, damaged(-500))
+    assert story.events("raised", "unshelved") == [
+        ("raised", "outlier", 2),
+        ("raised", "outlier", 5),
+        ("unshelved", "outlier", 13),
+        ("raised", "outlier", 13),
+    ]
+
+
+def works(sensors, rounds):
+    return PlanWorks(b"1", sensors, None, None, None, rounds * STEP_MS, START_MS, "", "")
+
+
+@pytest.mark.parametrize("sensors", [[(1, 2)], [(0, 2)]], ids=["on the fed side", "on both"])
+@pytest.mark.parametrize("is_ended", [False, True])
+def test_works_excuse_a_fed_gauge_from_its_next_round_until_their_end(story, sensors, is_ended):
+    story.play(3)
+    story.act(works(sensors, 1000 if is_ended else 15))
+    story.play(15, unreached=[0])
+    if is_ended:
+        story.act(EndWorks(b"2", 1, "", ""))
+    save_findings(story.log).close()
+    story.play(15, unreached=[0])
+    assert story.events("raised") == [("raised", "unreached", 27)]
+
+
+def test_works_allow_for_a_slow_logger_beside_a_mesh(story):
+    story.play(3)
+    story.log.save_note(msgpack.encode(FedClockNote(fed_ms(102), 100 * STEP_MS)))
+    story.tick += 100
+    story.act(works([(1, 2)], 15))
+    story.tick -= 100
+    story.play(30, unreached=[0])
+    assert story.events("raised") == [("raised", "unreached", 27)]
+
+
+def test_works_that_an_earlier_release_booked_with_the_mesh_still_excuse_a_fed_gauge(tmp_path):
+    panel, site = Panel(), two_sided(tmp_path)
+    panel.tracker.schedule.book(1, works([(1, 2)], 15), 0, site)
+    rounds = (verdict(site, True, tick, SOUND, [0]) for tick in range(25))
+    assert [each.tick for each in rounds if panel.take_late(each, site, {}.get)] == [24]
+
+
+def test_an_absent_fed_gauge_rises_once_after_a_restore(story):
+    story.play(12, unreached=[0])
+    kept = story.log.tip.rounds, story.log.tip.notes
+    story.log.save_note(msgpack.encode(Started("a", None, True, kept)))
+    story.play(5, unreached=[0])
+    assert story.events("raised") == [("raised", "unreached", 9), ("raised", "unreached", 12)]
+
+
+@pytest.mark.parametrize(("gap", "change"), [(0, "merged"), (30, "raised")])
+def test_the_page_of_a_fed_gap_is_merged_if_an_alarm_has_ended_since_its_time(tmp_path, gap, change):
+    """The pair has saved the fed rounds before the mesh's, so that alarm ended after an earlier round."""
+    story, lone = Story(Log(site := two_sided(tmp_path)), None), Panel()
+    lone.tracker.rounds = 8
+    ahead = (verdict(site, True, gap + tick, SOUND, [0]) for tick in range(10))
+    (event,) = (event for each in ahead for event in lone.take_late(each, site, {}.get))
+    story.play(12, unreached=[0])
+    story.play(12)
+    story.log.save_note(msgpack.encode(Paged([event.rise])))
+    with closing(indexed(story.log)) as index:
+        assert [each.event.change for each in index.events(0, 9)] == ["raised", "cleared", change]
+
+
+def test_a_fed_shelf_and_fed_works_go_by_the_clock_beside_a_dated_mesh_without_any_rounds(
+    tmp_path, monkeypatch
+):
+    def true_ms(alerting, wall_s, fed=False):
+        return sound(alerting, wall_s, fed) if fed else None
+
+    sound = Alerting.true_ms
+    monkeypatch.setattr(Alerting, "true_ms", true_ms)
+    set_clock(monkeypatch, fed_ms(100) / 1000)
+    with served(two_sided(tmp_path / "site"), tmp_path, real_time=True) as cluster:
+        (story := Story(cluster, None)).play(3, damaged(-100))
+        url, name = cluster.urls[0], story.alarm
+        eventually(lambda: post(url, "shelve", name, seconds=60).is_success)
+        planned = http.post(f"{url}/api/works", json={"sensors": ["S3"], "seconds": 60}).json()
+        assert (planned["state"], planned["start"]) == ("active", iso(fed_ms(100)))
+        assert states(url) == {name: "shelved"}
+        set_clock(monkeypatch, fed_ms(101) / 1000)
+        eventually(lambda: states(url) == {name: "new"})
+        assert [each["state"] for each in answered(f"{url}/api/works")] == ["over"]
+
+
+def test_a_steady_lag_of_the_fed_rounds_is_noted_for_their_side(tmp_path, monkeypatch, impatient):
+    def play():
+        set_clock(monkeypatch, fed_ms(story.tick + 101) / 1000)
+        story.play(1)
+        return answered(f"{cluster.urls[0]}/api/alarms") and cluster.notes_of(FedClockNote)
+
+    with served(two_sided(tmp_path / "site"), tmp_path, real_time=True) as cluster:
+        story = Story(cluster, None)
+        assert eventually(play)[0].lag_ms in (100 * STEP_MS, 101 * STEP_MS)
+
+
+def test_a_second_failure_of_a_fed_gauge_is_another_alert_while_the_mesh_is_down(
+    tmp_path, processes, impatient
+):
+    def firing():
+        return [each["labels"] for each in pager.manager.firing()]
+
+    pager = pagers.ByAlertmanager(processes, tmp_path)
+    with served(two_sided(tmp_path / "site"), tmp_path, **pager.options()) as cluster:
+        (story := Story(cluster, None)).play(3, damaged(-80))
+        first = eventually(firing)
+        post(cluster.urls[0], "acknowledge", story.alarm).raise_for_status()
+        eventually(lambda: not firing())
+        story.play(14)
+        story.play(3, damaged(-80))
+        assert eventually(firing) != first
