@@ -168,7 +168,7 @@ def test_a_start_without_a_snapshot_judges_few_fed_rounds_though_the_mesh_has_ma
 def test_a_slow_loggers_long_history_leaves_the_other_sensors_short_tracks(tmp_path):
     """Each of its late verdicts lacks them, and each verdict takes as long as their tracks are."""
     log = Log(two_sided(tmp_path))
-    for tick in range(100_000, 100_030):
+    for tick in 0, *range(100_000, 100_030):
         log.save_late(verdict(log.site, True, tick, SOUND))
     for tick in range(0, 60_000, 100):
         log.save_late(verdict(log.site, True, tick, SOUND, unreached=range(4, 9), in_turn=False))
@@ -205,3 +205,12 @@ def test_a_leader_without_the_feed_pages_no_standstill_while_it_saves_the_fed_ro
     station._pager._fed_s -= log.site.side(True).round_seconds
     station._pager._follow(station.watch.status)
     assert station._pager.outage_of("fed")
+
+
+def test_records_that_are_dated_before_the_first_round_make_no_other_sensor_unreached(tmp_path):
+    log = Log(two_sided(tmp_path))
+    for tick in range(12):
+        log.save_late(verdict(log.site, True, 100_000 + tick, SOUND, unreached=[0]))
+        log.save_late(verdict(log.site, True, tick, SOUND, unreached=range(1, 9), in_turn=False))
+    with closing(indexed(log)) as found:
+        assert [each.event.rise.sensors for each in found.events(0, 9)] == [[(1, 2)]]

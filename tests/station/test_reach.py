@@ -368,3 +368,14 @@ def test_a_station_with_the_feed_is_preferred_for_the_lead_while_the_mesh_is_dow
 
 def test_a_feeds_standstill_is_told_though_the_log_has_no_fed_channel(history):
     assert beside_a_feed(history, 1, "a revision is lost").status().feed_standstill == "a revision is lost"
+
+
+def test_a_host_that_is_connected_but_mute_is_a_standstill_until_its_time_moves(history):
+    port_server = port_server_for(history.sites[0], 2)
+    connect(port_server, 100)
+    port_server.drain(50)
+    assert not port_server.standstill
+    port_server.drain(70)
+    assert "time stands still" in port_server.standstill
+    tell(port_server, 0, 71, 200)
+    assert not port_server.standstill

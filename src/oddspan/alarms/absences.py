@@ -54,7 +54,9 @@ def count(
     """Returns those that are due, and how long any are back. A lacking reading counts for `weight` rounds."""
     if kind == "unreached":
         listed = site.roster if decision.status == "refused" else decision.unreached
-        overdue = without(listed if at.earlier is None else [], union(excused, decision.awaited))
+        # Nobody was asked before the first round. One logger's past, or its wrong clock, leads there.
+        was_asked = at.earlier is None and not at.is_before_the_rounds
+        overdue = without(listed if was_asked else [], union(excused, decision.awaited))
         present = marked(overdue, Presence(DOUBTFUL))
     else:
         listed = decision.no_reading

@@ -74,6 +74,8 @@ class Chronology(Struct, omit_defaults=True):
     rivalled: Ranges = field(default_factory=list)
     """The instants that have had a rival. Their neighbours may get one too, as a clock was set back."""
     forgotten: Ranges = field(default_factory=list)
+    first: int | None = None
+    """The instant of the first round that it has taken."""
 
     def take(self, decision: Decision, site: Site, instant: int, late: bool) -> "Placement":
         """`instant` is its `place`."""
@@ -181,6 +183,7 @@ class Chronology(Struct, omit_defaults=True):
             del self.offsets[next(iter(self.offsets))]
         if not late:
             self.newest, self.newest_ms = tick + offset, decision.time_ms
+            self.first = self.newest if self.first is None else self.first
         return tick + offset
 
 
@@ -204,6 +207,11 @@ class Placement(NamedTuple):
     def is_last(self) -> bool:
         """No other verdict has its instant, or a later one."""
         return self.earlier is None and self.chronology.spans[-1][1] == self.instant + 1
+
+    @property
+    def is_before_the_rounds(self) -> bool:
+        first = self.chronology.first
+        return first is not None and self.instant < first
 
     @property
     def is_fuller(self) -> bool:

@@ -44,6 +44,8 @@ from oddspan.station.turns import Turns
 
 ENDLESS_ROUNDS: Final = 2**39
 """Real gateways' readings never end. This is 17,000 years of the shortest rounds."""
+STILL_S: Final = 30.0
+"""Peers whose time has not moved for so long, and for two rounds, have stopped. Less pages for slow hosts."""
 
 Replies = list[tuple[int, Any]]
 """Each peer's index, and its `StationToGateway` or `StationToHost`."""
@@ -88,6 +90,9 @@ class PortServer:
         """How many rounds the hosts had begun when it first heard them."""
         self._in_the_dark = False
         """As of the last `judge`."""
+        self._moved: tuple[int, float] | None = None
+        """The furthest slot that a running peer has reported, and since when."""
+        self._is_still = False
 
     @property
     def gateways_up(self) -> int:
@@ -128,6 +133,8 @@ class PortServer:
             return (
                 f"no running {self._cluster.peer_role} reaches this station; without any, time stands still"
             )
+        if self._is_still:
+            return f"the {self._cluster.peer_role}s are connected, but their time stands still"
         if self._in_the_dark:
             return "no gateway reaches this station; a station that is away may be judging the rounds"
         return None
@@ -300,6 +307,7 @@ class PortServer:
         self._pacer.mind_deadline(now_s)
         words, decisions = self.clock.drain(self.log_view, now_s)
         self._in_the_dark = self.clock.term is not None and self.clock.in_the_dark
+        self._mind_time(now_s)
         self._slack.follow(self.log_view.saved, bool(decisions), now_s)
         self._conductor.leave_slack(round(self._slack.needed_s * self._slack_slots_per_s))
         if decisions and self.first_new == ENDLESS_ROUNDS:
@@ -316,6 +324,12 @@ class PortServer:
             reply = self._pacer.paced(reply, bool(decisions), now_s)
         verdicts = [self.config.vouched(self.placer.marked(each)) for each in decisions]
         return verdicts, partial(self._replies, words, reply)
+
+    def _mind_time(self, now_s: float) -> None:
+        """A program that hangs can keep its connection."""
+        if not (self._moved and self._moved[0] == self.clock.latest and self.peers.running):
+            self._moved = self.clock.latest, now_s
+        self._is_still = now_s - self._moved[1] > max(STILL_S, 2 * self.config.logged.site.round_seconds)
 
     def _replies(self, words: Words, common: StationToGateway) -> Replies:
         replies = self._addressed(self._conductor.instruct(words), common)
