@@ -12,7 +12,7 @@ from msgspec import inspect
 
 from oddspan.alarms.findings import Finding, Findings, FindingsPart, Paged, Started
 from oddspan.alarms.judge import JudgeState
-from oddspan.alarms.notes import ClockNote, Content
+from oddspan.alarms.notes import ClockNote, Content, FedClockNote
 from oddspan.api.holdings import Borrowing, Lending
 from oddspan.api.users import Accounts
 from oddspan.detect import exact
@@ -32,7 +32,7 @@ KINDS = {
     "station to gateway": StationToGateway,
     "host to station": HostToStation,
     "station to host": StationToHost,
-    "notes": Content | Findings | FindingsPart | Started | Paged | ClockNote,
+    "notes": Content | Findings | FindingsPart | Started | Paged | ClockNote | FedClockNote,
     "users": Accounts,
     "finding": Finding,
     "checkpoint": JudgeState,

@@ -21,6 +21,7 @@ None of the others was built, for the reasons given.
 | A flag in `ClockNote` | 0.5.0 would pass over the flag, and end a dated mesh's shelves by the true time |
 | Keep the mesh's count of rounds as a bound on fed shelves | A mesh that catches up would end them early |
 
+At first the new rule also applied to the actions of 0.5.0. That changed the served end of an archived shelf, so those still go by the mesh.
 While a station of 0.5.0 leads, it ends a new fed shelf with the mesh's next round, which errs towards paging.
 
 `tests/alarms/test_fed_time.py` tells each story beside a mesh that is dead, live, a year behind and a year ahead, and expects the same events.

@@ -54,8 +54,8 @@ def count(
     """Returns those that are due, and how long any are back. A lacking reading counts for `weight` rounds."""
     if kind == "unreached":
         listed = site.roster if decision.status == "refused" else decision.unreached
-        # Nobody was asked before the first round. One logger's past, or its wrong clock, leads there.
-        was_asked = at.earlier is None and not at.is_before_the_rounds
+        # A feed, which decides in slot 0, asks nobody. One logger's past says nothing of the others.
+        was_asked = at.earlier is None and not (at.is_before_the_rounds and decision.decided_slot == 0)
         overdue = without(listed if was_asked else [], union(excused, decision.awaited))
         present = marked(overdue, Presence(DOUBTFUL))
     else:

@@ -259,7 +259,7 @@ class AlarmJudge:
             return Finding(outcome=ActionOutcome(note.number, act.nonce, note.body, None, refusal))
         finding = Finding(outcome=ActionOutcome(note.number, act.nonce, note.body, deed, None))
         if isinstance(act, Act):
-            fed_shelf = self._as_deed(note.number, act, True).shelf if self._has_feed else None
+            fed_shelf = self._as_deed(note.number, act, True).shelf if self._knows_feed(act) else None
             finding.events = self._panel.take_act(act, note.number, deed, self._finder(), fed_shelf)
         elif isinstance(act, Pin):
             self._take_pin(act, deed)
@@ -275,14 +275,19 @@ class AlarmJudge:
     def _is_of_fed_side(self, act: Action) -> bool:
         """An action on both sides bears the mesh's time."""
         if isinstance(act, PlanWorks):
-            return sides_of(act, self._latest_site) == [True]
+            return self._sides_of(act) == [True]
         if isinstance(act, EndWorks):
-            return self._sides_with(act.id) == [True]
-        return isinstance(act, Act) and self._has_feed and self._panel.names_only_fed(act, self._finder())
+            return act.fed_ms is not None and self._sides_with(act.id) == [True]
+        return (
+            isinstance(act, Act) and self._knows_feed(act) and self._panel.names_only_fed(act, self._finder())
+        )
 
-    @property
-    def _has_feed(self) -> bool:
-        return bool(self._panel.fed and self._latest_site.fed)
+    def _knows_feed(self, act: Action) -> bool:
+        """The actions of 0.5.0 went by the mesh alone, and keep the times that it has served."""
+        return act.fed_ms is not None and bool(self._latest_site.fed)
+
+    def _sides_of(self, works: PlanWorks) -> list[bool]:
+        return sides_of(works, self._latest_site) if self._knows_feed(works) else [False]
 
     def _sides_with(self, works_id: int) -> list[bool]:
         return [
@@ -305,7 +310,7 @@ class AlarmJudge:
             shelf = Shelf(note, round + act.rounds, None)
         if stamp:
             round_ms = schedule.time_ms(next_round - 1, self._site)
-            time_ms = max(stamp.now_ms or round_ms, round_ms) if stamp.now_ms or fed else None
+            time_ms = max(stamp.now_ms, round_ms) if stamp.now_ms else None
             if isinstance(act, Act) and act.lasts_ms:
                 until_ms = (time_ms or round_ms) + act.lasts_ms
                 rounds = math.ceil((until_ms - round_ms - schedule.lag_ms) / schedule.step(self._site))
@@ -353,7 +358,7 @@ class AlarmJudge:
         works = self._memory.works
         if isinstance(act, PlanWorks):
             works_id = max(works, default=0) + 1
-            for fed in sides_of(act, self._latest_site):
+            for fed in self._sides_of(act):
                 schedule, next_round, stamp = self._time_of(act, fed)
                 booking = schedule.book(works_id, replace(act, stamp=stamp), next_round, self._site)
                 works.setdefault(works_id, Planned(works_id, act.nonce, booking, deed, None))

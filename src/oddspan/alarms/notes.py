@@ -43,7 +43,7 @@ class Act(Struct, frozen=True, array_like=True, tag=1):
     partial: bool = False
     """A reset passes over the alarms for which it would be refused."""
     fed_ms: int | None = None
-    """In every action: the true time, by which a feed goes even if the mesh's readings have other dates."""
+    """In every action, the present of a fed side. It is the true time, whatever dates the mesh has."""
 
     @property
     def change(self) -> ActionKind:

@@ -17,7 +17,7 @@ from oddspan.net.keys import revoked_keys
 
 log = logging.getLogger(__name__)
 
-PROTOCOL_VERSION: Final = 3
+PROTOCOL_VERSION: Final = 4
 REVOKED_S: Final = {"station": 1.0, "host": 60.0, "gateway": 60.0}
 """How often a process reads its list of revoked keys."""
 TAKEN: Final = b"taken"

@@ -326,10 +326,8 @@ class Pager:
         what: Outage = "fed" if fed else "rounds"
         rounds, until_s, last_ms = self.saved(what), time.monotonic() + REPLAY_S, None
         while saved := self.saved(what):
-            if (status := self.watch.status).last_fed and fed:
-                last_ms = unix_ms(datetime.fromisoformat(status.last_fed))
-            else:
-                last_ms = await asyncio.to_thread(self.backend.time_ms, saved - 1)
+            status = self.watch.status
+            last_ms = last_fed_ms(status) if fed else await asyncio.to_thread(self.backend.time_ms, saved - 1)
             if (last_ms or paged_ms) >= paged_ms or time.monotonic() >= until_s:
                 break
             if not self.is_paired:
@@ -374,3 +372,7 @@ class PagingTurn:
 def _standstill_id(status: Status) -> str:
     """A further round ends the standstill, and another leader judges for itself."""
     return f"standstill_{status.term}_{status.last_saved}"
+
+
+def last_fed_ms(status: Status) -> int | None:
+    return unix_ms(datetime.fromisoformat(status.last_fed)) if status.last_fed else None

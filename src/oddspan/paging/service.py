@@ -18,7 +18,7 @@ from oddspan.log.database import StoreError
 from oddspan.paging.alertmanager import Alertmanager
 from oddspan.paging.fetching import Fetching
 from oddspan.paging.indexer import AlarmIndexer
-from oddspan.paging.pager import Pager
+from oddspan.paging.pager import Pager, last_fed_ms
 from oddspan.paging.stalls import Stalls
 from oddspan.paging.timekeeper import Timekeeper
 from oddspan.paging.unsaved import UnsavedAlarms
@@ -50,6 +50,10 @@ class Alerting:
         site = self._backend.site
         is_true = self._is_real_time and (site.has_sides if fed else site.start is None)
         return 1000 * int(wall_s - self._backend.clock_error_s()) if is_true else None
+
+    def fed_ms(self, true_ms: int | None) -> int | None:
+        """The present of a fed side, for an action."""
+        return true_ms or last_fed_ms(self.watch.status)
 
     async def run(self) -> None:
         parts = [
@@ -97,7 +101,7 @@ class Alerting:
         active, stamp = await self._pager.ask(under_way)
         for works in active:
             name = f"works-after-{mark}-{works}"
-            note = EndWorks(name.encode(), works, "", _RESTORED, stamp, fed_ms)
+            note = EndWorks(name.encode(), works, "", _RESTORED, stamp, self.fed_ms(fed_ms))
             await self._pager.save(encode_note(note), name)
 
     def _notes_among(self, records: int) -> int:

@@ -9,7 +9,6 @@ import asyncio
 from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
-from datetime import datetime
 from time import time as wall_s
 from typing import Final, NamedTuple
 
@@ -19,12 +18,11 @@ from oddspan.alarms.notes import ClockNote, FedClockNote
 from oddspan.alarms.reading import first_rounds
 from oddspan.api.backend import Unavailable
 from oddspan.api.models import Status
-from oddspan.api.times import unix_ms
 from oddspan.history.index import AlarmIndex
 from oddspan.log.database import StoreError
 from oddspan.log.decision import LACKS_RECORDS, Decision
 from oddspan.log.late import fed_id, verdict_of
-from oddspan.paging.pager import Pager
+from oddspan.paging.pager import Pager, last_fed_ms
 
 STEADY_ROUNDS: Final = 4
 """So many in a row must be equally late. With fewer, a backlog that drains slowly passes for a slow clock."""
@@ -105,7 +103,6 @@ class Timekeeper:
         backend = self._pager.backend
         if not self._fed:
             return Decision.decode(first_rounds(backend, range(rounds - 1, rounds))[0].body, explained=False)
-        last_ms = unix_ms(datetime.fromisoformat(status.last_fed)) if status.last_fed else 0
-        for note in backend.fed(fed_id(last_ms), 1):
+        for note in backend.fed(fed_id(last_fed_ms(status) or 0), 1):
             return verdict_of(note).numbered(rounds - 1)
         raise Unavailable("this station is copying its log again")

@@ -85,7 +85,10 @@ async def save_once(
         await catch_up_or_mark(station)
     else:
         stamp = await asyncio.to_thread(_stamp, station, last_round)
-        saved = await _save(station, structs.replace(note, stamp=stamp, fed_ms=station.now_ms(fed=True)))
+        saved = await _save(
+            station,
+            structs.replace(note, stamp=stamp, fed_ms=station.alerting.fed_ms(station.now_ms(fed=True))),
+        )
     body, refusal = saved
     if not _repeats(note, decode_note(body), station.backend.site.round_seconds):
         raise HTTPException(422, KEY_IS_TAKEN)

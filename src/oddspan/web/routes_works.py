@@ -3,7 +3,6 @@
 import asyncio
 from collections.abc import Callable
 from contextlib import suppress
-from datetime import datetime
 from typing import Annotated, Final
 
 from fastapi import APIRouter, HTTPException, Response
@@ -16,6 +15,7 @@ from oddspan.api.models import Region, Works
 from oddspan.api.times import unix_ms
 from oddspan.history.index import AlarmIndex
 from oddspan.log.decision import members, ranges
+from oddspan.paging.pager import last_fed_ms
 from oddspan.web.actions import OUTDATED, UNKNOWN, Key, Signed, nonce_for, save_once, sensor_number
 from oddspan.web.mistakes import Moment
 from oddspan.web.routes_alarms import LISTED, Limit, Number
@@ -131,13 +131,13 @@ async def end_works(station: Station, request: Ending, idempotency_key: Key = No
 
 def _earliest_ms(station: Station, fed: bool) -> int:
     """When that side's next round can begin."""
-    now_ms, last_fed = station.now_ms(fed), station.watch.status.last_fed
+    now_ms, last_fed = station.now_ms(fed), last_fed_ms(station.watch.status)
     if not fed:
         return max(station.views.time_ms(station.watch.rounds), now_ms or 0)
     if last_fed is None:
         return now_ms or station.views.time_ms(0)
     round_ms = round(1000 * station.backend.site.side(True).round_seconds)
-    return max(unix_ms(datetime.fromisoformat(last_fed)) + round_ms, now_ms or 0)
+    return max(last_fed + round_ms, now_ms or 0)
 
 
 def _meant(station: Station, typed: str) -> int:
