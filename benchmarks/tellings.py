@@ -54,9 +54,10 @@ def main():
     cases = [each._replace(features=each.features - options.without) for each in drawn]
     os.environ.update(OPENBLAS_NUM_THREADS="1", POLARS_MAX_THREADS="2")
     with ProcessPoolExecutor(options.jobs, get_context("spawn")) as pool:
-        for text in filter(None, pool.map(partial(failure, shrinks=not options.no_shrink), cases)):
-            failed += 1
-            print(text, flush=True)
+        for count, text in enumerate(pool.map(partial(failure, shrinks=not options.no_shrink), cases), 1):
+            failed += bool(text)
+            if text or count % 50 == 0:
+                print(text or f"{count:,} seeds played", flush=True)
     print(f"{failed} of {len(seeds):,} seeds fail")
     return bool(failed)
 

@@ -4,7 +4,7 @@ Each figure is a set of tuples. Times are the truth's round numbers, and values 
 """
 
 from itertools import groupby
-from math import isnan
+from math import inf, isnan
 from statistics import median
 from typing import NamedTuple
 
@@ -29,7 +29,6 @@ class Expected:
             for sensor, values in truth.values.items()
         }
         self._blocks = list(self._medians())
-        self._passings = list(self._beyond())
         self._alarms = [*self._outlier_alarms(), *self._limit_alarms(), *self._drift_alarms()]
 
     def at_visit(self, chapter, is_restored):
@@ -87,7 +86,7 @@ class Expected:
             for chapter in self._truth.chapters:
                 if (due := _rise(flags, chapter)) is not None:
                     lasts = flags[chapter[-1]]
-                    yield Alarm("outlier", sensor, due, float("inf") if lasts else chapter.stop)
+                    yield Alarm("outlier", sensor, due, inf if lasts else chapter.stop)
                     if lasts:
                         break
 
@@ -116,7 +115,7 @@ class Expected:
                 sides.append((median(values) > site.DRIFT) - (median(values) < -site.DRIFT))
                 if abs(sum(sides[-site.DRIFT_DAYS :])) == site.DRIFT_DAYS:
                     resets = [visit for visit in truth.visits if visit > due and truth.resets_drift[visit]]
-                    yield Alarm("drift", sensor, due, min(resets, default=float("inf")))
+                    yield Alarm("drift", sensor, due, min(resets, default=inf))
                     break
 
     def _absent(self, chapter):
@@ -128,37 +127,34 @@ class Expected:
             if any(_rise(each, chapter, site.UNREACHED_ROUNDS) is not None for each in (unheard, blank)):
                 yield (sensor,)
 
-    def _beyond(self):
-        """Each time that a sensor passes a limit anew: its sign, its rounds beyond it, and the sensor."""
+    def _passings(self, limit):
+        """Each time that a sensor passes it anew: its rounds beyond it, the sensor and the limit."""
         for sensor in CABLES:
-            for sign, bound in (1, LIMITS["high"]), (-1, LIMITS["low"]):
-                rounds, was_beyond = [], False
-                for round, value in self._readings[sensor].items():
-                    if is_beyond := value / bound > 1:
-                        if rounds and not was_beyond and round - rounds[-1] > OFF_ROUNDS:
-                            yield sign, rounds, sensor
-                            rounds = []
-                        rounds.append(round)
-                    was_beyond = is_beyond
-                if rounds:
-                    yield sign, rounds, sensor
+            rounds, was_beyond = [], False
+            for round, value in self._readings[sensor].items():
+                if is_beyond := value / LIMITS[limit] > 1:
+                    if rounds and not was_beyond and round - rounds[-1] > OFF_ROUNDS:
+                        yield rounds, sensor, limit
+                        rounds = []
+                    rounds.append(round)
+                was_beyond = is_beyond
+            if rounds:
+                yield rounds, sensor, limit
 
     def _exceedances(self):
         """The first and the last round, the widest limit, the members, and the peak's value."""
-        for sign, narrow in (1, "high"), (-1, "low"):
-            groups = []
-            for _, rounds, sensor in sorted(each for each in self._passings if each[0] == sign):
-                if not groups or rounds[0] - groups[-1][-1][0][0] > OFF_ROUNDS:
+        for limits in ("high", "high_high"), ("low", "low_low"):
+            groups, begun = [], -inf
+            for passing in sorted(each for limit in limits for each in self._passings(limit)):
+                if passing[0][0] - begun > OFF_ROUNDS:
                     groups.append([])
-                groups[-1].append((rounds, sensor))
+                groups[-1].append(passing)
+                begun = passing[0][0]
             for group in groups:
-                readings = [
-                    (self._readings[sensor][n], n, sensor) for rounds, sensor in group for n in rounds
-                ]
-                peak = max(sign * value for value, *_ in readings)
-                limit = wide if peak > sign * LIMITS[wide := f"{narrow}_{narrow}"] else narrow
-                rounds, members = [n for _, n, _ in readings], {sensor for _, sensor in group}
-                yield min(rounds), max(rounds), limit, tuple(sorted(members)), sign * peak
+                spans, members, passed = zip(*group, strict=True)
+                peak = max((self._readings[sensor][n] for own, sensor, _ in group for n in own), key=abs)
+                first, last = spans[0][0], max(own[-1] for own in spans)
+                yield first, last, max(passed, key=len), tuple(sorted({*members})), peak
 
 
 def _subject(alarm):
