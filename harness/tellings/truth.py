@@ -35,6 +35,11 @@ def dice_for(seed, name):
     return random.Random(f"{seed} {name}")
 
 
+def _undamaged(value):
+    """Each damage is a multiple of 120."""
+    return (value + 60) % 120 - 60
+
+
 class Truth:
     """Rounds are numbered from 0. An operator visits before each round of `visits`."""
 
@@ -62,6 +67,7 @@ class Truth:
         for logger, own in self.loggers.items():
             for sensor in own:
                 self.values[sensor][~self.is_on[logger]] = np.nan
+                self._drop_doubtful_blips(sensor)
 
     def time_s(self, round):
         return START_S + round * self.round_s
@@ -88,6 +94,17 @@ class Truth:
     def _noise(self, name):
         return np.array(dice_for(self.seed, name).choices(range(-2, 3), k=self.rounds), float)
 
+    def _drop_doubtful_blips(self, sensor):
+        """Blips add up to an alarm while the sound readings between them are late, and rightly so."""
+        values = self.values[sensor]
+        for chapter in self.chapters:
+            read = [round for round in chapter if not np.isnan(values[round])]
+            unsound = [at for at, round in enumerate(read) if abs(values[round]) > THRESHOLD]
+            for first, last in zip(unsound, unsound[ON_ROUNDS - 1 :], strict=False):
+                if last - first < ON_ROUNDS:
+                    break
+                values[read[first]] = _undamaged(values[read[first]]) if sensor in HANGERS else 0
+
     def _add_damage(self, dice):
         """Each has a size of its own, and each logger keeps enough sound hangers."""
         sensors = dice.sample(HANGERS[:6], dice.randint(1, 2)) + dice.sample(HANGERS[6:], dice.randint(1, 2))
@@ -98,14 +115,14 @@ class Truth:
             self.values[sensor][sorted({round for spell in spells for round in spell})] += size
 
     def _add_overloads(self, dice):
-        """No two have the same peak."""
+        """They have no noise, so that no new zero can make another reading their peak."""
         extras, sizes = dice.sample(range(20, 300, 10), 28), {x: dice.choice([450, 850]) for x in CABLES}
         for _ in range(dice.randint(3, 8)):
             spell, sign = self.spell(dice, 1, 2, 4, 12, 40), dice.choice([-1, 1, 1])
             for sensor in dice.sample(CABLES, dice.randint(1, 3)):
                 own = range(spell.start + dice.randrange(min(len(spell), 3)), spell.stop)
                 if np.abs(self.values[sensor][own]).max() < 10:
-                    self.values[sensor][own] += sign * sizes[sensor]
+                    self.values[sensor][own] = sign * sizes[sensor]
                     self.values[sensor][dice.choice(own)] += sign * extras.pop()
 
     def _add_swells(self, dice):
@@ -119,7 +136,7 @@ class Truth:
         for _ in range(dice.randint(1, 3)):
             start = self.first + self.block_rounds * dice.randrange(40)
             for sensor in dice.sample(HANGERS, dice.choice([1, 1, 4])):
-                if (self.values[sensor][-1] + 60) % 120 - 60 in range(-2, 3):
+                if abs(_undamaged(self.values[sensor][-1])) < DRIFT:
                     self.values[sensor][start:] += size
 
     def _add_outages(self, dice):
