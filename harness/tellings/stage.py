@@ -3,6 +3,7 @@
 import shutil
 import time
 from contextlib import ExitStack, closing
+from datetime import UTC, datetime
 
 from msgspec import structs
 from typer.testing import CliRunner
@@ -45,6 +46,7 @@ class Stage(ExitStack):
         )
         self.url, self._station_folder = self.log.urls[0], self.log.options[0].folder
         self.log.backends[0].clock_error_s = lambda: time.time() - self.bench.now_s - 0.5
+        self.log.backends[0].start_time = lambda: datetime.fromtimestamp(now_s, UTC)
         self.log.backends[0].revise = self._revise_on_request
         self.log.start(0)
         self._handed, self._feed_folder, self._backup_folder = 0, folder / "feed", folder / "backup"
