@@ -21,7 +21,7 @@ from harness.limit_trials import LimitTrial
 
 def trial_of(seed, folder):
     kinds = {"works": seed % 4 > 0, "setbacks": seed % 3 > 0, "declared": seed % 5 > 1, "turns": seed % 7 < 4}
-    return Trial(seed, folder, **kinds)
+    return Trial(seed, folder, namesakes=seed % 11 < 4, **kinds)
 
 
 def failure(seed, damage_every=1):

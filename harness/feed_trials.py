@@ -1,7 +1,7 @@
 """A seeded trial of a feed: unlike loggers with faults of their own, amid revisions, restarts and restores.
 
 It knows each true value. Every sound record must end up in the log once, in the round of its own time and
-under that round's revision. Nothing else may be there, and each unfit line must be held with a cause. So one
+under that time's zero. Nothing else may be there, and each unfit line must be held with a cause. So one
 logger's faults change nothing for another's records. The stations and the broker are stand-ins.
 
 With `works`, revisions also retire sensors, move the `range`, give all sensors new zeros, and give a channel
@@ -17,6 +17,8 @@ a revision mends them. One logger is faster than the rounds. Its further records
 limit, so the lowest of each round must be in the log too.
 
 With `turns`, only some of a logger's files have a head, and that may turn the columns around.
+
+With `namesakes`, several loggers write files of one name in their own folders, and one glob has them all.
 """
 
 import json
@@ -66,7 +68,17 @@ def _site(folder, zeros, round_s, low, channels, sources, has_limit):
 
 
 class Trial:
-    def __init__(self, seed, folder, dated=True, works=False, setbacks=False, declared=False, turns=False):
+    def __init__(
+        self,
+        seed,
+        folder,
+        dated=True,
+        works=False,
+        setbacks=False,
+        declared=False,
+        turns=False,
+        namesakes=False,
+    ):
         self._setbacks, self._resent = setbacks and random.Random(f"setbacks {seed}"), defaultdict(list)
         self._dated, self._works = dated, works and random.Random(f"works {seed}")
         self._low = 0
@@ -80,10 +92,11 @@ class Trial:
         for number, name in enumerate(["north", "south", "east", "west"][: draw.randint(2, 4)]):
             sensors = [f"H{4 * number + n}" for n in range(1, 5)]
             place = draw.choice(["file", "file", "folder", "drops", "topic", "topic"])
+            place = "file" if namesakes and number < 2 else place
             self.loggers.append(
                 TopicLogger(draw, name, sensors, self._queue)
                 if place == "topic"
-                else FileLogger(draw, name, sensors, home, place, self._loses_folder)
+                else FileLogger(draw, name, sensors, home, place, self._loses_folder, namesakes)
             )
         for logger in self.loggers if turns else ():
             logger.turns = random.Random(f"turns {seed} {logger.name}")
@@ -329,6 +342,11 @@ class Trial:
         is_settled = self._dated and name in zeros and channels.get(name) == UNITS.get(name)
         return self._meant[first : first + 1 if is_settled else None]
 
+    def _own_zero(self, name, at, round_s):
+        """That of a record's own time, if a dated revision between it and its round has changed that."""
+        ours, theirs = (self._meant[self._meant_at(each)][1].get(name) for each in (at, round_s))
+        return ours if self._dated and None not in (ours, theirs) and ours != theirs else None
+
     def _taker(self, name, revision):
         """The site under the first revision from that one on that has the sensor, and its unit."""
         for site in self.bench.history.sites[revision:]:
@@ -365,7 +383,10 @@ class Trial:
                 assert zero == named.zeros([sensor])[0], f"{name}'s {raw} is not under its verdict's zero"
                 site = self._taker(name, revisions.get(verdict.time_ms, verdict.revision))
                 meant = [own.get(name) for _, own, *_ in self._meant_for(name, verdict.time_ms / 1000)]
-                assert zero == site.zeros([sensor])[0], f"{name}'s {raw} is under another round's zero"
+                if (own := self._own_zero(name, at, verdict.time_ms / 1000)) is not None:
+                    meant = [own]
+                else:
+                    assert zero == site.zeros([sensor])[0], f"{name}'s {raw} is under another round's zero"
                 assert zero in meant, f"{name}'s {raw} is under a zero that was not meant for its time"
                 assert zeros_used.setdefault((name, raw), zero) == zero
                 found.add((name, raw))

@@ -21,9 +21,12 @@ ROTATIONS = "rename", "shift", "numbered", "dated", "truncate", "hole", "gzip", 
 
 
 class FileLogger:
-    """`place` is "file", "folder" for one growing file in a fed folder, or "drops" for a file each time."""
+    """`place` is "file", "folder" for one growing file in a fed folder, or "drops" for a file each time.
 
-    def __init__(self, draw, name, sensors, home, place, always_heads):
+    The "file" of each that `is_a_namesake` is `piers/NAME/strain.csv`, and they are all of one glob.
+    """
+
+    def __init__(self, draw, name, sensors, home, place, always_heads, is_a_namesake=False):
         self._draw, self.name, self.sensors, self._place = draw, name, sensors, place
         self._form = draw.choice(["wide", "wide", "long", "long", "toa5"])
         self._clock = CLOCKS["local" if self._form == "toa5" else draw.choice([*CLOCKS])]
@@ -35,10 +38,14 @@ class FileLogger:
             ROTATIONS if place == "file" else ("rename", "shift", "gzip", "dated", "truncate")
         )
         self._heads = always_heads or place == "drops" or draw.random() < 0.5
-        self._folder = home / (name if place == "file" else "drop")
+        is_a_namesake = is_a_namesake and place == "file"
+        self._stem = "strain" if is_a_namesake else name
+        self._folder = home / ("piers" * is_a_namesake) / (name if place == "file" else "drop")
         (self._folder / "old").mkdir(parents=True) if place == "file" else self._folder.mkdir(exist_ok=True)
-        self._path = self._folder / f"{name}.csv"
+        self._path = self._folder / f"{self._stem}.csv"
         self.source = self._path if place == "file" else self._folder
+        if is_a_namesake:
+            self.source = home / "piers/**/*.csv*"
         self._files = self._hole = 0
         self.turns, self._is_turned = None, False
         """With these dice, a new file may have a head or none, and a head may turn its columns around."""
@@ -50,7 +57,7 @@ class FileLogger:
         return repr({key: each for key, each in vars(self).items() if isinstance(each, str | bool)})
 
     def declaration(self):
-        own = [f"{self._folder}/{self.name}*", *[f"{self._folder}/old/*"] * (self._place == "file")]
+        own = [f"{self._folder}/{self._stem}*", *[f"{self._folder}/old/*"] * (self._place == "file")]
         table = {"paths": own, "separator": self._separator, "decimal_mark": self._mark, "time_zone": ZONE}
         table["date_order"] = "mdy" if self._clock is CLOCKS["mdy"] else "dmy"
         return (
@@ -141,7 +148,7 @@ class FileLogger:
             return
         self._files, self._is_new = number, True
         copy = path.with_name(
-            {"numbered": f"{self.name}-{number}.csv", "dated": f"{self.name}-2027-03-{number:02}.csv"}.get(
+            {"numbered": f"{self._stem}-{number}.csv", "dated": f"{self._stem}-2027-03-{number:02}.csv"}.get(
                 self._rotation, f"{path.name}.{1 if self._rotation == 'shift' else number}"
             )
         )

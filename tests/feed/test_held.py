@@ -251,3 +251,10 @@ def test_a_reading_whose_value_is_headed_with_another_unit_is_held(begin, form):
         }
         bench.hear((f"pier/{name}", texts[form]))
     assert [readings(each) for each in bench.run(15)] == [[601, 603]] and "H2 in V" in bench.warning
+
+
+def test_a_long_run_of_garbage_gives_a_short_warning(begin, path):
+    bench, logger = begin()
+    append(path, f"sensor,value,time\nH1,600,{logger.stamp(0)}\n{'x' * 200_000}H2,600,{logger.stamp(0)}\n")
+    bench.run()
+    assert "is not in sensors.csv" in bench.warning and len(bench.warning) < 3000

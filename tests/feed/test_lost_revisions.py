@@ -234,3 +234,45 @@ def test_a_restore_from_before_the_fed_side_is_a_loss_of_revisions(tmp_path):
         bench.restore(backup)
         bench.feed.follow(bench.history, bench.voice, bench.now_s)
         assert bench.lacks_revisions and bench.spool.recall("loss", Loss).lost[0].number == 1
+
+
+@pytest.mark.parametrize("is_fast", [False, True])
+@pytest.mark.parametrize(("record_s", "revision_s"), [(46, 50), (40, 35)])
+def test_a_record_across_a_revision_from_its_round_has_the_zero_of_its_own_time(
+    begin, path, tmp_path, record_s, revision_s, is_fast
+):
+    more = "low = 100\nhigh = 1000"
+    bench, logger = begin(more=more, columns={"zero": 0})
+    append(path, f"time,H1\n{logger.stamp(0)},600\n")
+    bench.run(revision_s)
+    bench.revise(wired_site(tmp_path / "revised", more=more, columns={"zero": 2000}), dated=True)
+    bench.now_s += 30
+    values = {at_s: 600 for at_s in range(30, 61, 3) if is_fast} | {record_s: 601}
+    for at_s, value in sorted(values.items()):
+        append(path, f"{logger.stamp(at_s / 30)},{value + 2000 * (at_s > revision_s)}\n")
+    for _ in range(12):
+        bench.run(20)
+        bench.save()
+    assert {x for each, _ in bench.saved for x in readings(each)} == {600, 601}
+
+
+def test_an_added_gauge_s_first_records_keep_its_first_zero_though_its_last_was_saved_first(
+    begin, path, tmp_path
+):
+    def revise(zero):
+        bench.revise(wired_site(tmp_path / f"zero {zero}", 9, columns={"zero": zero}), dated=True)
+        bench.run(60)
+
+    bench, logger = begin(columns={"zero": 0})
+    append(path, f"time,H1,H9\n{logger.stamp(0)},600,609\n")
+    bench.run(20)
+    bench.save()
+    backup = bench.backup()
+    for zero in 0, 300:
+        revise(zero)
+    bench.restore(backup)
+    revise(300)
+    bench.recover()
+    bench.run(20)
+    bench.save()
+    assert [*map(readings, bench.late)] == [[600, 609]]

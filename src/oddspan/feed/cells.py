@@ -35,8 +35,10 @@ _NO_RECORD: Final = np.array((np.nan, np.nan, 0), _CELL)
 
 Cells = NDArray[np.void]
 Chosen = NDArray[np.bool_]
-Takers = Callable[[NDArray[np.int64], NDArray[np.int64], NDArray[np.uint16]], NDArray[np.int64]]
-"""From readings' places, columns and labels to the revisions that they go by."""
+Takers = Callable[
+    [NDArray[np.int64], NDArray[np.int64], NDArray[np.uint16], NDArray[np.float32]], NDArray[np.int64]
+]
+"""From readings' places, columns, labels and offsets to the revisions that they go by."""
 _Each = TypeVar("_Each", bound=np.generic)
 
 
@@ -189,19 +191,20 @@ class RoundRecords:
     ) -> None:
         """`before` has the record that each arrival's cell had, which may have lost its round to it.
 
-        Extremes are judged as their round's own record is, so they must go by the same revision.
+        Extremes are judged as their round's own record is, so one that goes by another revision is a rival.
         """
         taken, places = came.cells_in(rounds, Layer.READINGS), np.array([x.place for x in rounds])[came.rows]
         for records in before, came.new:
             gaps = np.abs(records["value"] - taken["value"])
             has_own_warmth = (self._per_kelvin[came.sensors] != 0) & ~np.isnan(records["celsius"])
             left = (gaps > 0) | ((gaps == 0) & has_own_warmth & (records["offset_s"] != taken["offset_s"]))
-            unlike = np.flatnonzero(left & (records["label"] != taken["label"]))
-            ours, theirs = (
-                takers(places[unlike], came.sensors[unlike], x["label"][unlike]) for x in (records, taken)
-            )
-            left[unlike] = ours == theirs
-            for place, own in came.by_round(rounds, left):
+            whose = places[left], came.sensors[left]
+            ours, theirs = (takers(*whose, x["label"][left], x["offset_s"][left]) for x in (records, taken))
+            apart = np.zeros_like(left)
+            apart[left] = ours != theirs
+            for place, own in came.by_round(rounds, apart):
+                rivals.keep(self._spool.db, Layer.READINGS, place, came.sensors[own], records[own], now_s)
+            for place, own in came.by_round(rounds, left & ~apart):
                 extremes.widen(
                     self._spool.db, place, self._per_kelvin, came.sensors[own], records[own], now_s
                 )

@@ -137,7 +137,7 @@ class Heads:
     ) -> tuple[Opening, list[str] | None]:
         """With the opening, if that has a head of its own."""
         if isinstance(before, Head) and opening:
-            opening = [_uncut(before, opening[0]), *opening[1:]]
+            opening = [_first_line(before, opening), *opening[1:]]
         if before and not self._has_head(before, opening):
             return Opening(before, start, start, stop), None
         head = self._head(piece, opening, start % FILE_ROWS == 1)
@@ -155,10 +155,8 @@ class Heads:
         for index, line in enumerate(opening):
             if _A_TITLE.match(line):
                 return True
-            if self.is_header(before, line):
-                record = next(filter(A_STAMP.search, opening[index + 1 :]), "")
-                cells = before.cells(record)
-                return not (len(before.cells(line)) < len(cells) == width and before.is_dated(cells))
+            if self.is_header(before, line) and not _is_overrun(before, line, opening[index + 1 :]):
+                return True
             if len(cells := before.cells(line)) >= width and before.is_dated(cells):
                 break
         return False
@@ -245,6 +243,23 @@ def _hidden(head: Head, top: int, is_alone: bool) -> Iterator[tuple[int, str]]:
                 yield index, _ABOVE
             elif index < top and len(cells) <= 2 * sum(map(is_number, cells)) + 1 and len(cells) > 1:
                 yield index, "this line lies above the header; if it is no record, set header_row"
+
+
+def _is_overrun(head: Head, line: str, below: list[str]) -> bool:
+    """Whether a line that looks like a header is a remark, a title or a cut one, amid that head's records."""
+    own, headings = [cell.strip() for cell in head.cells(line)], head.layout.headings
+    cells = head.cells(next(filter(A_STAMP.search, below), ""))
+    filled = max((n for n, cell in enumerate(cells, 1) if cell.strip()), default=0)
+    has_moved = any(x and x != old and x in headings for x, old in zip(own[:-1], headings, strict=False))
+    return len(own) < filled <= head.layout.width <= len(cells) and head.is_dated(cells) and not has_moved
+
+
+def _first_line(head: Head, opening: list[str]) -> str:
+    """What stands before the old header is a cut line's rest, unless the records have those columns too."""
+    line, uncut = opening[0], _uncut(head, opening[0])
+    added = line.removesuffix(uncut).count(head.layout.declared.separator)
+    cells = head.cells(next(filter(A_STAMP.search, opening[1:]), ""))
+    return line if added and head.is_dated(cells[added:]) and len(cells) > head.layout.width else uncut
 
 
 def _uncut(head: Head, line: str) -> str:

@@ -15,7 +15,7 @@ from typing import Final, NamedTuple
 
 from oddspan.feed.ahead import Remembered
 from oddspan.feed.globs import undated_home, unrotated
-from oddspan.feed.notices import Notices, gist_of
+from oddspan.feed.notices import Notices, brief, gist_of
 from oddspan.feed.spool import MESSAGE, FeedSpool, Piece
 
 log = logging.getLogger(__name__)
@@ -102,7 +102,7 @@ class Held:
             with self._spool.transaction():
                 self._db.execute("DELETE FROM ahead WHERE state = ?", (Remembered.STALE,))
         counts = self._causes.values()
-        texts = [text for _, text in islice(reversed(counts), SHOWN_CAUSES)]
+        texts = [brief(text) for _, text in islice(reversed(counts), SHOWN_CAUSES)]
         texts += [f"Its log has {len(counts) - len(texts):,} further causes"] * (len(counts) > len(texts))
         total = f"Lines that are kept, and read again once the site is revised: {sum(n for n, _ in counts):,}"
         self._notices.held = ". ".join([*texts, "See `oddspan held`", total]) if texts else None

@@ -17,7 +17,7 @@ import numpy as np
 
 from oddspan.errors import UserError
 from oddspan.feed.habits import Habits
-from oddspan.feed.meanings import Cell, HabitsOf, Moment, NumberReader, TimeReader, as_compared
+from oddspan.feed.meanings import Cell, HabitsOf, Moment, NumberReader, TimeReader, WantedCells, as_compared
 from oddspan.feed.rosters import Bearers, LiveRoster
 from oddspan.feed.spool import Layer
 from oddspan.readings.columns import role, sensor_and_unit, temperature_unit
@@ -109,7 +109,7 @@ class ColumnLayout:
         roles = declared.sensor_column, declared.value_column, declared.unit_column
         self.sensor, self.value, self._unit = (None if x is None else self._column(x) for x in roles)
         self._warmth = self._find(declared.temperature_column)
-        self._only = {self._column(key): {*map(as_compared, cells)} for key, cells in declared.only.items()}
+        self._only = {self._column(key): WantedCells(cells) for key, cells in declared.only.items()}
         blanked = (n - 1 for n, cell in given.items() if not cell and n - 1 not in self._doubts)
         taken = {*self.clock, self.sensor, self.value, self._unit, self._warmth, *self._only, *blanked}
         self._others = [n for n in range(len(self.headings)) if n not in taken]
@@ -316,10 +316,10 @@ class ColumnLayout:
         if len(cells) == self.width and self._is_passed_over(self.name_in(cells)):
             return False
         for column, wanted in self._only.items() if len(cells) >= self.width else ():
-            if (cell := as_compared(cells[column])) not in wanted:
+            if cells[column] not in wanted:
                 if self.declared.name:
                     return False
-                if cell:
+                if cell := as_compared(cells[column]):
                     raise UserError(self._objection(self.headings[column], f"is {shown(cell)}"))
         return True
 
@@ -387,7 +387,7 @@ def is_ruled_out(declared: Declaration, roster: LiveRoster, cells: dict[str, Cel
     has_no_value = is_whole and declared.value_column and declared.value_column.casefold() not in own
     for key, wanted in declared.only.items() if declared.name else ():
         cell = cells.get(key, own.get(key.casefold()))
-        if has_no_value if cell is None else as_compared(cell) not in map(as_compared, wanted):
+        if has_no_value if cell is None else cell not in WantedCells(wanted):
             return True
     name = cells.get(declared.sensor_column or "") if declared.sensor_column else None
     return name is not None and _is_passed_over(declared, roster, str(name).strip())

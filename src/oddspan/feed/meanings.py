@@ -44,6 +44,19 @@ def as_compared(cell: Cell | bool) -> str:
     return cell.strip().casefold() if isinstance(cell, str) else json.dumps(cell).removesuffix(".0")
 
 
+class WantedCells:
+    """Those of one key of `only`. A number fits however a table spells it."""
+
+    def __init__(self, wanted: Sequence[Cell | bool]) -> None:
+        self._texts = {*map(as_compared, wanted)}
+        self._numbers = {each for each in wanted if not isinstance(each, str | bool)}
+
+    def __contains__(self, cell: Cell) -> bool:
+        if as_compared(cell) in self._texts:
+            return True
+        return bool(self._numbers) and not self._numbers.isdisjoint(_meanings(str(cell), ()).values())
+
+
 class NumberReader:
     """`usual` has an undeclared source's `[readings]`. A point is decimal by `convention`."""
 

@@ -11,6 +11,12 @@ SHOWN_S: Final = 3600.0
 """A warning stays in the status for so long, and its like is not logged again meanwhile."""
 MOST_SHOWN: Final = 3
 MOST_KEPT: Final = 200
+MOST_CHARS: Final = 2000
+
+
+def brief(text: str) -> str:
+    """It may quote a damaged line of any length, and each report to the stations has it."""
+    return text if len(text) <= MOST_CHARS else f"{text[: MOST_CHARS // 2]}…{text[-MOST_CHARS // 2 :]}"
 
 
 def gist_of(text: str) -> str:
@@ -28,7 +34,7 @@ class Notices:
 
     def warn(self, text: str) -> None:
         """Of something that has happened."""
-        now_s, gist = time.monotonic(), gist_of(text)
+        now_s, gist = time.monotonic(), gist_of(text := brief(text))
         if gist not in self._recent or now_s - self._recent[gist][0] > SHOWN_S:
             log.warning("%s", text)
             self._recent.pop(gist, None)
@@ -37,7 +43,7 @@ class Notices:
     def report(self, text: str) -> None:
         """Warns of a loss, which no new setting undoes."""
         self.warn(text)
-        self._losses = {*self._losses & self._recent.keys(), gist_of(text)}
+        self._losses = {*self._losses & self._recent.keys(), gist_of(brief(text))}
 
     def state(self, subject: object, trouble: str | None) -> None:
         """Of something that lasts until it is stated as None."""
@@ -55,7 +61,7 @@ class Notices:
     def summary(self) -> str | None:
         oldest_s = time.monotonic() - SHOWN_S
         recent = (text for at_s, text in reversed(self._recent.values()) if at_s >= oldest_s)
-        texts = [*self._lasting.values(), *recent]
+        texts = [*map(brief, self._lasting.values()), *recent]
         if len(texts) > MOST_SHOWN:
             texts[MOST_SHOWN:] = [f"{len(texts) - MOST_SHOWN:,} more warnings are in its log"]
         texts += [self.held] if self.held else []

@@ -33,7 +33,7 @@ from oddspan.feed.intake import RowIntake, SourcedRecords
 from oddspan.feed.layout import ColumnLayout, Fault, FaultError, Row, is_ruled_out
 from oddspan.feed.meanings import Cell, HabitsOf
 from oddspan.feed.messages import documents, flattened, is_json, records_in, row_of
-from oddspan.feed.notices import Notices, gist_of
+from oddspan.feed.notices import Notices, brief, gist_of
 from oddspan.feed.pins import Pins
 from oddspan.feed.presets import Record
 from oddspan.feed.repeated_hour import AutumnHours, Passage
@@ -321,7 +321,8 @@ class PieceReader:
         try:
             if line.count('"') % 2:
                 raise UserError("a quote is left open")
-            self._row(part, row, head.layout, cells, habits)
+            if not (self._row(part, row, head.layout, cells, habits) or head.is_dated(cells)):
+                return Fault("")  # What `only` has passed over may be a further header.
         except Exception as error:
             fault, starts_as_a_number = _fault_of(error), line.lstrip('" ')[:1].isdigit()
             has_figures = starts_as_a_number or A_STAMP.search(line) or any(map(is_number, cells))
@@ -355,11 +356,11 @@ class PieceReader:
         cells: Sequence[Cell],
         habits: HabitsOf,
         device: str = "",
-    ) -> None:
-        """A `device` is given if the row's sensors go by that one's name."""
+    ) -> bool:
+        """Returns False if it is passed over. A `device` is given if the row's sensors go by its name."""
         _require_source(part)
         if not layout.is_wanted(cells):
-            return
+            return False
         (time_us, second_us, is_zoned, nears_autumn) = layout.moment(cells, self._came_us, habits)
         found = None
         if nears_autumn and self._overtakes:
@@ -374,7 +375,7 @@ class PieceReader:
                     time_us, second_us, Passage(writer, repr(cells), *came, bool(found))
                 )
         if not found:
-            return
+            return False
         if device and not part.piece.released and time_us <= self._came_us + AHEAD_US:
             self._refuse_namesakes(layout, found, device, time_us)
         self._intake.add(time_us, found)
@@ -392,6 +393,7 @@ class PieceReader:
             )
         while layout.notices:
             self._notices.warn(self._worded(part, layout.notices.pop()))
+        return True
 
     def _refuse_namesakes(self, layout: ColumnLayout, found: Row, device: str, time_us: int) -> None:
         own = (x.bearers[-1] for x in found.outlets if x.layer == Layer.READINGS)
@@ -413,7 +415,7 @@ class PieceReader:
         )
 
     def _worded(self, part: _Part, cause: str, row: int | None = None) -> str:
-        cause = _OF_AN_IMPORT.sub("", cause)
+        cause = _OF_AN_IMPORT.sub("", brief(cause))
         if part.former_source:
             cause = _ORPHANED.format(part.former_source)
         if part.declared:

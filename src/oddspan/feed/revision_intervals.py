@@ -2,14 +2,17 @@
 
 1. A revision's *interval* begins with the first round after it was saved, however far behind the records are.
    A round goes by the revision of its interval. So a gauge's old readings never get its successor's zero.
+   A record that lies across a revision from its round goes by its own time, if its baseline differs.
 2. A reading goes by the first revision from that one on which *takes* it: one that has its sensor, in a
-   channel of its unit. If that is a later one, the reading gives a late verdict under it.
+   channel of its unit. If that is not its round's, the reading gives a late verdict under it.
 3. Such a verdict has the round's other readings too, but for those that it would measure otherwise.
 """
 
+import math
 from bisect import bisect_right
 from collections.abc import Iterator, Sequence
 from functools import cached_property, lru_cache
+from itertools import accumulate, pairwise
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -21,7 +24,7 @@ from oddspan.feed.judge import CentralJudge
 from oddspan.feed.spool import FeedSpool
 from oddspan.feed.units import KEPT_REVISIONS, Units
 from oddspan.log.decision import Decision
-from oddspan.readings.times import Times
+from oddspan.readings.times import SECOND_US, Times
 from oddspan.readings.units import unit_of
 from oddspan.settings.values import baselines, in_range, to_steps
 from oddspan.site.due import slow_stretches
@@ -31,6 +34,7 @@ from oddspan.site.model import Site
 UNTAKEN: Final = -1
 
 Ints = NDArray[np.int64]
+Offsets = NDArray[np.float32]
 
 
 class Gauging:
@@ -70,6 +74,10 @@ class Gauging:
         alike &= (self._zeros == other._zeros) & (self.per_kelvin == other.per_kelvin)
         alike &= self._blanks(values) == other._blanks(values)
         return np.asarray(alike & self.in_use & other.in_use)
+
+    def subtracts_otherwise(self, other: "Gauging") -> Chosen:
+        differs = (self._zeros != other._zeros) | (self.per_kelvin != other.per_kelvin)
+        return np.asarray(differs & self.in_use & other.in_use)
 
     def overflow(self, columns: Ints, values: NDArray[np.float64]) -> Chosen:
         """Which of these are too large for any verdict, as 9.9E+37 is."""
@@ -126,6 +134,9 @@ class RevisionIntervals:
         self.names = {*history.site.names}
         """Of all sensors that the site has had."""
         self._saved_ms = [each.saved_ms or 0 for each in history.revisions]
+        later_ms = [*accumulate((each or math.inf for each in self._saved_ms[::-1]), min)][::-1]
+        self._since_ms = [int(min(pair)) for pair in zip(self._saved_ms, later_ms, strict=True)]
+        """Earlier than its saving if older revisions were recovered behind it. It was then never in force."""
         self._numbers = {digest: number for number, digest in enumerate(history.digests)}
         self._gauging = lru_cache(KEPT_REVISIONS)(lambda number: Gauging(history.sites[number], cells))
         self.latest = self._gauging(history.site.revision)
@@ -177,15 +188,40 @@ class RevisionIntervals:
             self._taking[revision] = units.changes, np.column_stack([*map(self._cells.spread, own)])
         return self._taking[revision][1]
 
-    def takers(self, places: Ints, columns: Ints, labels: NDArray[np.uint16]) -> Ints:
+    def takers(self, places: Ints, columns: Ints, labels: NDArray[np.uint16], offsets_s: Offsets) -> Ints:
         """The revision that each reading goes by."""
-        firsts, takers = self._revisions(places), np.full(len(columns), UNTAKEN)
+        firsts, takers = self._at_own_times(places, columns, offsets_s), np.full(len(columns), UNTAKEN)
         firsts = np.maximum(firsts, self.earliest(places, columns))
-        for revision in range(firsts.min(initial=len(self.sites)), len(self.sites)):
+        revisions = range(firsts.min(initial=len(self.sites)), len(self.sites))
+        in_turn = ((x, self._since_ms[x] == self._saved_ms[x]) for x in revisions)
+        for revision, is_open in *in_turn, *((x, True) for x in revisions):
             if not (left := takers == UNTAKEN).any():
                 break
-            takers[left & (firsts <= revision) & self._takes(revision)[columns, labels]] = revision
+            may_take = firsts <= revision if is_open else firsts == revision
+            takers[left & may_take & self._takes(revision)[columns, labels]] = revision
         return takers
+
+    def _at_own_times(self, places: Ints, columns: Ints, offsets_s: Offsets) -> Ints:
+        """Their rounds' revisions, but that of its own time for each whose baseline differs under that."""
+        firsts, cells = self._revisions(places), self._cells
+        span = range(places.min(initial=2**62), places.max(initial=0) + 2)
+        for place in {first for first, _ in self._state.intervals[1:] if first in span}:
+            numbers = range(self._number(place - 1), self._number(place) + 1)
+            saved_us = [1000 * self._since_ms[each] for each in numbers[1:]]
+            bounds_us = cells.time_us(place - 1), *saved_us, cells.time_us(place) - 1
+            if not saved_us or any(one > other for one, other in pairwise(bounds_us)):
+                continue  # They bear no times, or their interval did not begin by those.
+            near = np.flatnonzero(
+                ((places == place - 1) & (offsets_s > 0)) | ((places == place) & (offsets_s < 0))
+            )
+            times_us = (
+                cells.time_us(0) + places[near] * cells.round_us + (offsets_s[near] * 1e6).astype(np.int64)
+            )
+            own = numbers.start + np.searchsorted(saved_us, times_us)
+            for ours, theirs in {*zip(own.tolist(), firsts[near].tolist(), strict=True)}:
+                differs = self._gauging(ours).subtracts_otherwise(self._gauging(theirs))[columns[near]]
+                firsts[near[(own == ours) & (firsts[near] == theirs) & differs]] = ours
+        return firsts
 
     def _held_sensors(self) -> HeldSensors | None:
         """The table `unlisted` of 0.4.1 does not say why a reading waits, so all do if any was lost."""
@@ -236,7 +272,8 @@ class RevisionIntervals:
         """
         times, sensors, values, labels, *_ = taken
         places, columns = self._cells.timeline.rounds(times), self._cells.columns[sensors]
-        firsts, takers = self._revisions(places), self.takers(places, columns, labels)
+        offsets_s = (self._cells.timeline.offsets(times) / SECOND_US).astype(np.float32)
+        firsts, takers = self._revisions(places), self.takers(places, columns, labels, offsets_s)
         values = values.copy()
         for revision in np.unique(firsts[takers > firsts]).tolist():
             gauging = self._gauging(revision)
@@ -248,13 +285,15 @@ class RevisionIntervals:
         return values
 
     def hearings(self, this: OpenRound) -> list[Hearing]:
-        """That of the round's own revision, and one for each later one that any of its readings goes by."""
+        """That of the round's own revision, and one for each other one that any of its readings goes by."""
         first, records = self.at(this.place), this.cells[:, 0]
         number, read = first.site.revision, np.flatnonzero(~np.isnan(records["value"]))
         takers = np.where(first.in_use, number, UNTAKEN)
-        takers[read] = self.takers(np.full(len(read), this.place), read, records["label"][read])
+        takers[read] = self.takers(
+            np.full(len(read), this.place), read, records["label"][read], records["offset_s"][read]
+        )
         found = [Hearing(first, this.only(takers == number), takers == number)]
-        for revision in sorted({*takers[takers > number].tolist()}):
+        for revision in sorted({*takers[(takers != number) & (takers != UNTAKEN)].tolist()}):
             gauging, own = self._gauging(revision), takers == revision
             peers = [each.own & gauging.measures_as(each.gauging, records["value"]) for each in found]
             found.append(Hearing(gauging, this.only(own | np.any(peers, axis=0)), own))

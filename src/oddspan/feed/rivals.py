@@ -84,7 +84,10 @@ def keep(
     fields = (records[each].tolist() for each in ("value", "label", "celsius", "offset_s"))
     rows = ((place, layer, now_s, lone, *own) for own in zip(sensors.tolist(), *fields, strict=True))
     columns = "place, layer, came_s, lone, sensor, value, label, celsius, offset_s"
-    db.executemany(f"INSERT OR IGNORE INTO rivals ({columns}) VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)", rows)
+    sql = f"INSERT INTO rivals ({columns}) VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)"
+    db.executemany(
+        f"{sql} ON CONFLICT (place, sensor, layer, value) DO UPDATE SET lone = lone AND excluded.lone", rows
+    )
 
 
 def settle_lone(db: sqlite3.Connection, place: int, came_s: float) -> None:
@@ -105,6 +108,8 @@ class Rivals(NamedTuple):
     place: int
     values: dict[tuple[int, int], tuple[float, int]]
     """By sensor and layer, each with its label."""
+    offsets_s: dict[int, float]
+    """By sensor, when its reading was taken. Those of 0.5.0 lack that."""
     keys: list[int]
 
     def judged(self, db: sqlite3.Connection, digest: bytes) -> None:
@@ -119,10 +124,12 @@ def due(db: sqlite3.Connection, head: int, came_s: float, most: int) -> Iterator
     ripe = f"HAVING min(came_s) <= ? AND {closed}"
     sql = f"SELECT place {unjudged} < ? GROUP BY place {ripe} ORDER BY place LIMIT ?"
     for (place,) in db.execute(sql, (head, came_s, most)).fetchall():
-        sql = f"SELECT min(rowid), sensor, layer, value, label, celsius {unjudged} = ? GROUP BY sensor, layer"
+        fields = "min(rowid), sensor, layer, value, label, celsius, offset_s"
+        sql = f"SELECT {fields} {unjudged} = ? GROUP BY sensor, layer"
         rows = db.execute(sql, (place,)).fetchall()
-        values = {(sensor, layer): (value, label) for _, sensor, layer, value, label, _ in rows}
-        for _, sensor, layer, _, _, celsius in rows:
+        values = {(sensor, layer): (value, label) for _, sensor, layer, value, label, *_ in rows}
+        for _, sensor, layer, _, _, celsius, _ in rows:
             if layer == Layer.READINGS and celsius is not None:
                 values[sensor, Layer.TEMPERATURES] = celsius, 0
-        yield Rivals(place, values, [row[0] for row in rows])
+        offsets_s = {row[1]: row[-1] for row in rows if row[2] == Layer.READINGS and row[-1] is not None}
+        yield Rivals(place, values, offsets_s, [row[0] for row in rows])

@@ -180,6 +180,7 @@ class Rounds:
             this, whose = self.cells.load(due.place), np.zeros(self.cells.width, bool)
             for cell, (value, label) in due.values.items():
                 this.cells["value"][cell], this.cells["label"][cell], whose[cell[0]] = value, label, True
+            this.cells["offset_s"][[*due.offsets_s], Layer.READINGS] = [*due.offsets_s.values()]
             _, *later = self.intervals.hearings(this)
             if any((each.own & whose).any() for each in later) and self._is_unsaved(due.place):
                 continue  # Asking for it now would displace the answer for the next.

@@ -1,0 +1,48 @@
+"""No record below a new header is read under the old one."""
+
+import pytest
+
+from harness.feeds import append
+from oddspan.log.values import values_of
+
+OLD = "time,H1,H2,H3\n{0},601,602,603\n"
+
+
+def read(begin, path, more, *texts):
+    """The second round's values by sensor. An empty text stands for a rotation."""
+    bench, logger = begin(at=1, more=f'[sources.pier]\npaths = "{path}*"\n{more}')
+    for text in texts:
+        append(path, text.format(*map(logger.stamp, range(2)))) if text else path.rename(f"{path}.1")
+        bench.run()
+    bench.run(20)
+    found = (values_of(each).items() for each in bench.verdicts() if each.tick == 1)
+    return {f"H{sensor + 1}": each.value for own in found for sensor, each in own}
+
+
+def test_only_does_not_pass_a_new_header_over(begin, path):
+    texts = "time,H1,H2,q\n{0},601,602,good\n", "time,H2,H1,q\n{1},612,611,good\n"
+    assert read(begin, path, 'only = {q = "good"}', *texts) == {"H1": 611, "H2": 612}
+
+
+@pytest.mark.parametrize("rotation", [(), ("",)])
+@pytest.mark.parametrize(
+    ("texts", "wanted"),
+    [
+        (["time,H1,H3\n{1},611,613,\n"], {"H1": 611, "H3": 613}),
+        (["record,time,H1,H2,H3\n7,{1},611,612,613\n"], {"H1": 611, "H2": 612, "H3": 613}),
+        (["record,time,H1,H2,H3\n", "7,{1},611,612,\n"], {"H1": 611, "H2": 612}),
+        (["Site,Pier\ntime,H3,H2,H1\n", "{1},613,612,611\n"], {"H1": 611, "H2": 612, "H3": 613}),
+        (["time,H3,H2\n{1},613,612,611\n"], {}),
+    ],
+    ids=["a last comma", "a first column", "its record comes later", "a title", "a column without a heading"],
+)
+def test_a_new_header_is_taken_for_no_cut_one_and_no_remark(begin, path, rotation, texts, wanted):
+    assert read(begin, path, 'ignore = ["record"]', OLD, *rotation, *texts) == wanted
+
+
+@pytest.mark.parametrize(
+    ("cell", "wanted"), [("0.0", {"H1": 611}), ("00", {"H1": 611}), ("0.5", {}), ("no", {})]
+)
+def test_a_number_in_only_fits_however_it_is_spelt(begin, path, cell, wanted):
+    texts = "time,H1,flag\n{0},601,0\n", f"{{1}},611,{cell}\n"
+    assert read(begin, path, "only = {flag = 0}", *texts) == wanted
