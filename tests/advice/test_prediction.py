@@ -5,6 +5,7 @@ import csv
 import numpy as np
 import pytest
 
+from harness.known import known_issue, symptom
 from harness.mesh.radio_cost import share_of_raw
 from harness.scenes import played
 from harness.sites import edit_site, random_readings, random_site, with_cells, write_site
@@ -180,3 +181,15 @@ def test_clocks_that_lose_step_are_named_as_the_cause_and_shorter_rounds_cure_it
     (said,) = warnings("usual", 30)
     assert said.endswith("drift by 40 ppm lose step: use clocks within 5 ppm, or rounds of at most 6 s")
     assert not warnings("short", 6)
+
+
+@known_issue("not traced; a day of long rounds may have too few shifts for the relays to take turns")
+def test_a_strip_with_long_rounds_is_predicted_to_last_as_it_does_in_a_day(tmp_path):
+    positions = np.array([(10 * (n // 2), 8 * (-1) ** n, 0) for n in range(80)] + [(0, 0, 0)], float)
+    near = np.linalg.norm(positions[:, None] - positions, axis=2) <= 45
+    links = np.argwhere(np.triu(near, 1)).tolist()
+    readings = np.rint(np.random.default_rng(5).normal(0, 3, (720, 80)))
+    site = write_site(tmp_path, readings, links, loss=0.1, positions=positions, round_seconds=120)
+    predicted, metered = trial_of(site).lives.calm_years, metered_years(site, 20).min()
+    with symptom():
+        assert predicted == pytest.approx(metered, rel=ERROR)

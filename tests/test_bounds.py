@@ -1,0 +1,100 @@
+"""Live readings go first, and the work of a step is bounded by its readings. These tests time nothing."""
+
+import sqlite3
+from contextlib import closing, suppress
+from types import SimpleNamespace
+
+import numpy as np
+from msgspec import structs
+
+from harness.archives import FIRST_BLOCK
+from harness.feeds import Bench, wired_site
+from harness.known import known_issue, symptom
+from harness.overloads import limited_site, save_readings, time_ms
+from harness.web.fake import decide_exactly, served
+from harness.web.helpers import get
+from oddspan.api.archive import ArchiveQuery
+from oddspan.api.periods import NEVER_MS
+from oddspan.archive import query
+from oddspan.feed import process
+from oddspan.log.values import Value, encode_values
+from oddspan.medians.book import MedianBook
+from oddspan.protocol.medians import BLOCK_MS
+from oddspan.site.history import History
+from oddspan.web import sensor_values
+from oddspan.web.allowance import UNSIZED_BYTES
+
+START_S = 1_800_000_000
+
+
+def stored_bytes(db):
+    return db.execute("PRAGMA page_count").fetchone()[0] * db.execute("PRAGMA page_size").fetchone()[0]
+
+
+@known_issue("the feed judges nothing while any piece waits to be read")
+def test_a_feed_judges_between_the_slices_of_a_backlog():
+    judged = []
+    feed = SimpleNamespace(gather=lambda _: True, follow=lambda *_: True, read=lambda _: True)
+    feed.judge, feed.is_behind = lambda *_: judged.append(True), False
+    feed.standstill, feed.notices, feed.recalls, feed.pins = None, SimpleNamespace(summary=None), None, None
+    link = SimpleNamespace(voice=SimpleNamespace(receipt=None), history=None, room=9, known=())
+    link.deliver = lambda *_: None
+    assert all(process._step(feed, link) for _ in range(20))
+    with symptom():
+        assert judged
+
+
+@known_issue("each round that has a record stores a cell for every sensor of the site")
+def test_a_small_loggers_backlog_takes_under_twenty_times_its_size_in_the_spool(tmp_path):
+    site, path = wired_site(tmp_path / "site", sensors=2000), tmp_path / "pier.csv"
+    lines = (f"{START_S + 30 * n}{',600.0' * 8}\n" for n in range(400))
+    path.write_text(f"time,{','.join(site.names[:8])}\n{''.join(lines)}")
+    with closing(Bench(tmp_path / "feed", site, path, now_s=START_S + 86_400)) as bench:
+        empty_bytes = stored_bytes(bench.spool.db)
+        assert len(bench.run(600)) >= 400
+        added_bytes = stored_bytes(bench.spool.db) - empty_bytes
+    with symptom():
+        assert added_bytes < 20 * path.stat().st_size
+
+
+@known_issue("a block keeps a cell for every sensor in every round, and its end reads them all at once")
+def test_a_few_fast_gauges_beside_many_slow_ones_cost_the_medians_only_their_readings(tmp_path):
+    site, first_ms = wired_site(tmp_path, sensors=2000), FIRST_BLOCK * BLOCK_MS
+    digest, readings = History.begin(site).digests[0], 0
+    with closing(sqlite3.connect(":memory:")) as db:
+        book = MedianBook(db)
+        empty_bytes = stored_bytes(db)
+        for second in range(300):
+            values = np.where(np.arange(2000) < (8 if second else 2000), 600.0, np.nan)
+            book.take(first_ms + 1000 * second, site, digest, np.arange(2000), values, values * np.nan, 0)
+            readings += np.isfinite(values).sum()
+        added_bytes = stored_bytes(db) - empty_bytes
+    with symptom():
+        assert added_bytes < 200 * readings
+
+
+@known_issue("all verdicts from before round 0 are served with it, and a round is the unit of work")
+def test_a_page_of_values_is_cut_short_though_one_round_has_a_long_past(tmp_path, monkeypatch):
+    monkeypatch.setattr(sensor_values, "PAGE_BYTES", 2000)
+    with served(limited_site(tmp_path, 8), tmp_path) as cluster:
+        save_readings(cluster, np.zeros((2, 8)))
+        values = encode_values(Value(sensor, 0, None) for sensor in range(8))
+        for tick in range(1, 201):
+            verdict = decide_exactly(cluster.site, tick, np.zeros(8))
+            cluster.save_late(structs.replace(verdict, clock=7, time_ms=time_ms(-tick), values=values))
+        page = get(f"{cluster.urls[0]}/api/values")
+    assert page
+    with symptom():
+        assert len(page) < 100
+
+
+@known_issue("each reader holds a part of 1.2 million rows, and is reckoned at 4 MiB")
+def test_a_part_of_the_archive_is_no_larger_than_its_reader_is_reckoned():
+    names, asked = [f"S{number}" for number in range(6000)], []
+    medians = SimpleNamespace(channels=dict.fromkeys(names, "strain"), blocks=lambda: np.arange(2000))
+    medians.rows = lambda names, blocks: asked.append(len(names) * len(blocks)) or 1 / 0
+    with suppress(ZeroDivisionError):
+        next(query.answer(medians, ArchiveQuery((), None, -NEVER_MS, NEVER_MS)))
+    (rows,), least_row_bytes = asked, 24
+    with symptom():
+        assert rows * least_row_bytes <= UNSIZED_BYTES
