@@ -321,6 +321,17 @@ def test_a_station_whose_store_has_forgotten_the_membership_takes_it_from_the_ot
     assert saves_again(stations, rounds)
 
 
+def test_no_membership_is_taken_from_a_station_with_another_past():
+    stations, rounds = saving()
+    other, _ = left_out("b")
+    for number in range(len(other.notes) + 1):
+        assert stations.run_until(stations.submit("a", str(number)).done, 5, rounds) is not None
+    stations.restore("c", other.machines["c"].disk.synced)
+    stations.start("c")
+    stations.run(3, rounds)
+    assert stations.status("a").members.voters == {*"abc"} and saves_again(stations, rounds)
+
+
 @pytest.mark.parametrize(("first", "then"), [("ab", "abc"), ("ab", "cab"), ("abc", "ab"), ("abc", "abd")])
 def test_stations_are_added_removed_and_exchanged_under_one_leader_and_no_round_is_missed(first, then):
     stations, rounds = saving(first)
@@ -572,6 +583,26 @@ def test_a_backup_from_before_a_promotion_to_new_names_restores_one_of_them(clus
     promote(tmp_path / "d", "d", "de", lambda rounds, former: None)
     forget_all_but(stations, tmp_path / "d")
     assert replacements.goes_on(stations, rounds)
+
+
+def test_the_disk_of_a_station_that_the_promoted_backup_never_knew_is_shut_out_too(cluster, tmp_path):
+    stations, rounds = cluster("ab")
+    backup(tmp_path / "a", tmp_path / "e")
+    stations.machines |= {"d": Machine(RealDisk(tmp_path / "d"))}
+    stations.edit_files("abd")
+    assert replacements.goes_on(stations, rounds)
+    stations.retire("a"), stations.retire("b"), stations.kill("d")
+    stations.machines |= {"e": Machine(RealDisk(tmp_path / "e"))}
+    stations.edit_files("efd")
+    promote(tmp_path / "e", "e", "ef", lambda rounds, former: None)
+    forget_all_but(stations, tmp_path / "e")
+    stations.lost.add("f")
+    stations.start("e"), stations.start("f")
+    stations.run(10, rounds)
+    stations.start("d")
+    stations.run(5, rounds)
+    assert stations.run_until(stations.submit("e", "action").done, 5, rounds) is not None
+    assert "loss was accepted, so it must be emptied" in stations.status("d").reason
 
 
 def test_a_round_that_was_given_up_is_taken_back_from_a_copy_that_was_away(cluster, tmp_path):

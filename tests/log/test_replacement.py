@@ -151,6 +151,21 @@ def test_a_repeat_gives_up_no_revision(cluster, tmp_path, monkeypatch):
         replace(stations, tmp_path, "b", accept_loss=True)
 
 
+def test_no_revision_is_given_up_under_which_only_a_feeds_round_is_saved(cluster, tmp_path):
+    history = History.begin(site := random_site(tmp_path / "site", "star", 8))
+    edited = edit_site(site.folder, tmp_path / "edited", toml={"k = 3": "k = 2"})
+    history = history.then(history.draft(site.files.replacing({"site.toml": edited / "site.toml"})))
+    stations, _ = cluster("ab")
+    for note in (note for revision in history.revisions for note in notes_of(revision)):
+        assert stations.run_until(stations.submit("a", *note).done, 5) is not None
+    stations.expect(fed := structs.replace(exact(0), revision=1, fed=True, in_turn=True, time_ms=1000))
+    assert stations.run_until(stations.machines["a"].replica_node.receipts.offer(fed).done, 5) is not None
+    lose(stations, tmp_path, "b")
+    execute(tmp_path / "a", "DELETE FROM notes WHERE id = 'revision-1'")
+    with pytest.raises(UserError, match="one of the site's revisions"):
+        replace(stations, tmp_path, "b", accept_loss=True)
+
+
 def test_a_backup_in_the_new_folder_supplies_what_the_survivor_cannot_read(cluster, tmp_path):
     stations, rounds = cluster("ab")
     backup(tmp_path / "a", tmp_path / "copy")

@@ -7,7 +7,9 @@ from unittest.mock import patch
 import pytest
 from cryptography import x509
 
-from oddspan.net.keys import make_keys, tls_context
+from oddspan.net.admission import Admission
+from oddspan.net.config import Cluster, Station
+from oddspan.net.keys import make_keys, revoke_key, revoked_keys, tls_context
 
 
 def shake_hands(folder, client, server, flags=0):
@@ -39,3 +41,18 @@ def test_keys_of_earlier_releases_work_with_each_other_and_with_keys_that_are_ad
         make_keys(tmp_path, "ab")
     assert make_keys(tmp_path, "abc") == ["c"]
     assert shake_hands(tmp_path, client, server) == [server, client]
+
+
+def test_a_station_that_is_listed_again_gets_the_revocations_and_the_token_that_it_has_missed(tmp_path):
+    make_keys(tmp_path, [*"abc", "gateway_0"])
+    revoke_key(tmp_path, "gateway_0", "ab")
+    (tmp_path / "token").write_text("the new token")
+    assert make_keys(tmp_path, "abc") == []
+    assert revoked_keys(tmp_path / "c") == revoked_keys(tmp_path) != set()
+    assert (tmp_path / "c" / "token").read_text() == "the new token"
+
+
+def test_a_list_of_revoked_keys_counts_beside_a_process_s_own_folder_too(tmp_path):
+    (tmp_path / "revoked").write_text("7\n")
+    cluster = Cluster("site", (Station("a", "a:1"), Station("b", "b:1")), gateways=1, keys=str(tmp_path))
+    assert Admission(cluster, "a", 0).objection("b", 7) == "has a key that is revoked"

@@ -5,7 +5,8 @@ again, as it could hold rounds whose loss was accepted.
 
 A rebuild from a backup forgets the later replacements, and gives their numbers out again. So each replacement
 also adds a random mark to the *lineage*. Disks whose lineages have parted believe nothing of each other.
-A backup has no number, but the lineage also tells whether it holds records whose loss was accepted.
+A backup has no number, nor has a station that the restored log never knew. But the lineage also tells whether
+any disk holds records whose loss was accepted.
 
 Any station that starts may have left a disk behind, in a machine that will wake up. But that disk may be put
 back, too. So each start only makes the next *claim*, and a station with an earlier claim has no vote until it
@@ -65,10 +66,13 @@ class Disks(Struct, frozen=True, array_like=True):
     def parted_from(self, theirs: "Disks") -> bool:
         return any(mine != other for mine, other in zip(self.lineage, theirs.lineage, strict=False))
 
-    def gave_up(self, theirs: "Disks", state: State, is_copy: bool = False) -> bool:
-        """Whether that is a backup or a copy which goes on beyond a loss that it knows nothing of."""
+    def gave_up(self, theirs: "Disks", state: State, votes: bool = True) -> bool:
+        """Whether that log goes on beyond a loss that it knows nothing of.
+
+        That of a sound voter may: it was heard when the loss was accepted, or else its disk was replaced.
+        """
         kept = (each.kept for each in self.lineage[len(theirs.lineage) :] if each.kept is not None)
-        return (state.lost or is_copy) and any(size < state.saved.size for size in kept)
+        return (state.lost or not votes) and any(size < state.saved.size for size in kept)
 
     def outdates(self, name: str, theirs: "Disks", lost: bool = False) -> bool:
         """Whether that disk cannot be this station's present one. It may say that it has `lost` data."""

@@ -27,6 +27,7 @@ from oddspan.log.database import (
 )
 from oddspan.log.decision import Decision, revision_of
 from oddspan.log.disks import Disks
+from oddspan.log.late import encoded_verdict, is_verdict
 from oddspan.log.membership import ANOTHER_CLUSTER, Membership
 from oddspan.log.messages import Heartbeat, Offer
 from oddspan.log.order import End, ordered
@@ -326,7 +327,10 @@ def _has_its_revisions(store: Store, saved: LogHead) -> bool:
         revisions = sum(1 for _ in read_revisions(store))
     except StoreError:
         return False
-    needed = [revision_of(entry.body) + 1 for entry in store.rounds(saved.rounds - 1, 1)]
+    needed = {revision_of(entry.body) + 1 for entry in store.rounds(saved.rounds - 1, 1)}
+    for first in range(0, saved.notes, _PAGE_RECORDS):
+        verdicts = filter(is_verdict, store.notes(first, _PAGE_RECORDS))
+        needed |= {revision_of(encoded_verdict(note)) + 1 for note in verdicts}
     # The rounds of an earlier release need no revision 0.
     return max(revisions, 1) >= max(needed, default=0) and not store.has_note(revision_id(revisions + 1))
 

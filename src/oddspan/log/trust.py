@@ -6,8 +6,10 @@ from typing import Final
 from msgspec import structs
 
 from oddspan.log.disks import Disks
+from oddspan.log.membership import Membership, last_membership
 from oddspan.log.messages import Heartbeat
-from oddspan.log.record import Identity, LogHead
+from oddspan.log.reader import Span
+from oddspan.log.record import Identity, LogHead, is_placeholder
 from oddspan.log.replica import Replica, Role, State
 from oddspan.log.transfer import Transfer
 
@@ -35,7 +37,7 @@ class Trust:
             self._choose_log(peer, beat, now_s)
         if beat.identity and beat.identity == self.identity and not self.other_past(peer, beat):
             self._compare_disks(beat.disks)
-        if not self.strangeness(peer, beat) and self._contradicts(beat.report.state.saved, transfer):
+        if not self.strangeness(peer, beat) and self._contradicts(beat.report.state, transfer):
             self.forked.add((peer, beat.report.start))
         self.strangers.pop(peer, None)
         if fault := self.strangeness(peer, beat):
@@ -80,9 +82,10 @@ class Trust:
             return "knows of other replacements than this station, so the outdated one must be emptied"
         if mine.outdates(peer, theirs, beat.report.state.lost):
             return "runs on a disk that was replaced"
-        if mine.gave_up(theirs, beat.report.state, beat.omits(peer)):
+        if mine.gave_up(theirs, beat.report.state, peer in self._replica.members.voters):
             return "holds rounds whose loss was accepted, so it must be emptied"
-        if theirs.gave_up(mine, self._replica.state, beat.omits(self._name)):
+        their_members = beat.report.state.members or Membership(self._replica.founders)
+        if theirs.gave_up(mine, self._replica.state, self._name in their_members.voters):
             return "says that this station holds rounds whose loss was accepted, so it must be emptied"
         return None
 
@@ -107,9 +110,20 @@ class Trust:
             return "has saved other rounds than this station, so one of them must be emptied"
         return None
 
-    def _contradicts(self, theirs: LogHead, transfer: Transfer) -> bool:
-        """A shorter log finds that out when it fetches, but a longer one must not serve until then."""
-        mine = self._replica.state.saved
+    def _contradicts(self, state: State, transfer: Transfer) -> bool:
+        """A shorter log finds that out when it fetches, but a longer one must not serve until then.
+
+        Nor may it take a membership from the peer, unless its own note in that place is damaged or lost.
+        """
+        mine, theirs, members = self._replica.state.saved, state.saved, state.members
+        if members and self._replica.members.notes < members.notes <= mine.notes:
+            own = [
+                each
+                for each in transfer.check(Span("note", members.notes - 1, 1))
+                if not is_placeholder(each)
+            ]
+            if own and last_membership(own) != members:
+                return True
         if mine.size > theirs.size and self._replica.role is Role.RECOVERING:
             return not transfer.may_continue(theirs)
         return mine.size == theirs.size and mine != theirs

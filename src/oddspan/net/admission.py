@@ -29,7 +29,7 @@ class Admission:
     def __init__(self, cluster: Cluster, name: str, site: object) -> None:
         self.cluster, self._name, self._site = cluster, name, site
         self._folder = Path(cluster.keys, name)
-        self.revoked = revoked_keys(self._folder)
+        self.revoked = self._read_revoked()
         self._firmware = b""
         if role_of(name) == "host":
             from importlib.metadata import version
@@ -66,13 +66,16 @@ class Admission:
             return "has another length of round, or another cluster file"
         return None if greeting[head:] == own[head:] else "simulates the firmware of another release"
 
+    def _read_revoked(self) -> set[int]:
+        return revoked_keys(self._folder) | revoked_keys(self._folder.parent)
+
     async def await_revocation(self) -> None:
         """Returns once the list has a new key. It forgets none until the process is restarted."""
         complaint = None
         while True:
             await asyncio.sleep(REVOKED_S[role_of(self._name)])
             try:
-                new = await asyncio.to_thread(revoked_keys, self._folder) - self.revoked
+                new = await asyncio.to_thread(self._read_revoked) - self.revoked
             except UserError as error:
                 if complaint != (complaint := str(error)):
                     log.error("%s; the keys that were revoked before stay so", error)

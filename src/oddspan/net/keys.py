@@ -3,7 +3,7 @@
     keys/authority.key    signs new certificates; no process needs it
     keys/authority.crt    the one certificate that processes trust
     keys/NAME/            all that one process needs: authority.crt, identity.pem, and a station's token
-    keys/revoked          revoked certificates' serial numbers; a process heeds the copy in its own folder
+    keys/revoked          revoked certificates' serial numbers; each process gets a copy, and heeds both
 
 Certificates are valid from 1970 to 9999, so that a machine with a wrong clock stays in its cluster.
 """
@@ -54,17 +54,24 @@ def make_keys(folder: Path, names: Iterable[str]) -> list[str]:
 
     def make(name: str) -> None:
         own = folder / name
-        own.mkdir(mode=0o700, exist_ok=True)
         write_whole(own / "authority.crt", (folder / "authority.crt").read_bytes())
-        if role_of(name) == "station":
-            write_whole(own / "token", (folder / "token").read_bytes(), _PRIVATE)
-        if (folder / REVOKED).exists():
-            write_whole(own / REVOKED, (folder / REVOKED).read_bytes())
         key = Ed25519PrivateKey.generate()
         write_whole(own / "identity.pem", _pem(key) + _certificate(name, key, authority), _PRIVATE)
 
+    def bring_up_to_date(name: str) -> None:
+        """A process that is listed again has missed what changed meanwhile."""
+        (own := folder / name).mkdir(mode=0o700, exist_ok=True)
+        if role_of(name) == "station" and (name in made or (folder / "token").exists()):
+            token = (folder / "token").read_bytes()
+            if not (own / "token").exists() or (own / "token").read_bytes() != token:
+                write_whole(own / "token", token, _PRIVATE)
+        if not revoked <= (known := revoked_keys(own)):
+            write_whole(own / REVOKED, _listing(revoked | known))
+
+    names, revoked = list(names), revoked_keys(folder)
     made = [name for name in names if not (folder / name / "identity.pem").exists()]
     with Threads("keys", _WRITERS) as pool:
+        list(pool.map(bring_up_to_date, names))
         list(pool.map(make, made))
     return made
 
@@ -80,7 +87,7 @@ def revoke_key(folder: Path, name: str, names: Iterable[str]) -> list[str]:
         serial = x509.load_pem_x509_certificate(identity.read_bytes()).serial_number
     except ValueError:
         raise UserError(f"{identity} is damaged; put back a copy of it, to say which key is meant") from None
-    listed = "".join(f"{each:x}\n" for each in sorted(revoked_keys(folder) | {serial})).encode()
+    listed = _listing(revoked_keys(folder) | {serial})
     # A gateway's only peers are the stations.
     told = [each for each in names if role_of(name) != "gateway" or role_of(each) == "station"]
     for place in folder, *(folder / each for each in told):
@@ -99,6 +106,10 @@ def revoked_keys(folder: Path) -> set[int]:
         raise UserError(
             f"cannot read {folder / REVOKED}; copy it again from where the keys were made"
         ) from None
+
+
+def _listing(serials: set[int]) -> bytes:
+    return "".join(f"{each:x}\n" for each in sorted(serials)).encode()
 
 
 def _pem(key: "Ed25519PrivateKey") -> bytes:
