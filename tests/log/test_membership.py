@@ -12,10 +12,13 @@ from harness.log.stations import Machine, Stations, Weather, settles, statuses
 from harness.log.stores import execute
 from harness.log.workload import Rounds, exact
 from oddspan.errors import UserError
+from oddspan.log.disks import Disks
 from oddspan.log.membership import MEMBERSHIP, last_membership
 from oddspan.log.messages import Fetch
 from oddspan.log.node import ReplicaNode
 from oddspan.log.reader import StoreReader
+from oddspan.log.record import LogHead
+from oddspan.log.replica import State
 from oddspan.log.seating import LEAVE_OUT_S
 from oddspan.log.tools import backup, promote
 from oddspan.log.transfer import LEAST_CHUNK_BYTES, MOST_RETRY_S
@@ -603,6 +606,17 @@ def test_the_disk_of_a_station_that_the_promoted_backup_never_knew_is_shut_out_t
     stations.run(5, rounds)
     assert stations.run_until(stations.submit("e", "action").done, 5, rounds) is not None
     assert "loss was accepted, so it must be emptied" in stations.status("d").reason
+
+
+def test_a_note_that_is_given_up_while_a_pair_saves_on_costs_no_copy_its_log(cluster, tmp_path):
+    stations, _ = cluster("abc")
+    lose(stations, tmp_path, "c")
+    for name in "ab":
+        execute(tmp_path / name, "DELETE FROM notes WHERE number = 3")
+    assert replacements.replace(stations, tmp_path, "c", accept_loss=True)
+    later = State(saved=LogHead(len(stations.rounds) + 1, notes=len(stations.notes)))
+    disks = StoreReader(tmp_path / "c").disks()
+    assert disks.last_loss and not disks.gave_up(Disks(), later, votes=False)
 
 
 def test_a_round_that_was_given_up_is_taken_back_from_a_copy_that_was_away(cluster, tmp_path):

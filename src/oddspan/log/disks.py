@@ -16,12 +16,15 @@ Every station keeps the highest that it has heard of, and a new disk votes only 
 """
 
 import secrets
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
 from msgspec import Struct, structs
 
 from oddspan.log.record import Count
 from oddspan.log.replica import State
+
+WHOLE: Final = 2**62
+"""What is `kept` of a log that has lost only damaged notes. The other stations may be saving on."""
 
 
 class Claim(NamedTuple):

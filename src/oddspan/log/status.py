@@ -10,6 +10,7 @@ from oddspan.log.membership import Membership
 from oddspan.log.messages import Heartbeat, Standing
 from oddspan.log.record import Identity
 from oddspan.log.replica import Replica, Role
+from oddspan.log.trust import DISOWNS
 from oddspan.protocol.names import Names, RoundName, merged
 
 
@@ -149,7 +150,8 @@ def _hindrance(
             f" {explained(unanswered)}. If that is gone for good, see `oddspan replace-station`"
         )
     if unanswered:
-        return unanswered, f"after a start it must hear from every other voter: {explained(unanswered)}"
+        named = sorted({*unanswered, *(peer for peer, why in strangers.items() if why == DISOWNS)})
+        return unanswered, f"after a start it must hear from every other voter: {explained(named)}"
     saved = replica.state.saved
     ahead = [
         peer

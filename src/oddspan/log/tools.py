@@ -26,7 +26,7 @@ from oddspan.log.database import (
     translated,
 )
 from oddspan.log.decision import Decision, revision_of
-from oddspan.log.disks import Disks
+from oddspan.log.disks import WHOLE, Disks
 from oddspan.log.late import encoded_verdict, is_verdict
 from oddspan.log.membership import ANOTHER_CLUSTER, Membership
 from oddspan.log.messages import Heartbeat, Offer
@@ -262,7 +262,9 @@ def prepare_replacement(
             state, lacks_notes = salvage.state, any(chain == "note" for chain, _ in salvage.gaps)
         is_loss = bool(lost or silent)
         # A note that is given up may have been any action, just as one in a lost end may.
-        kept = max(each.size for each in (state.saved, *tips.values())) if is_loss or lacks_notes else None
+        kept = WHOLE if lacks_notes else None
+        if is_loss:
+            kept = max(each.size for each in (state.saved, *tips.values()))
         disks = disks.replacing(name, *lost, *silent, kept=kept).adopted_by(name).claimed_by(name, 0)
         disks = disks.sparing({each: survivors[each].report.start for each in lost})
         records = prospect.without_the_silent(state.saved) if silent else []

@@ -15,6 +15,7 @@ from oddspan.log.transfer import Transfer
 
 log = logging.getLogger(__name__)
 
+DISOWNS: Final = "says that this station holds rounds whose loss was accepted, so it must be emptied"
 _MEETING_S: Final = 3.0
 """Every station that is running has been heard this long after a start."""
 
@@ -86,7 +87,7 @@ class Trust:
             return "holds rounds whose loss was accepted, so it must be emptied"
         their_members = beat.report.state.members or Membership(self._replica.founders)
         if theirs.gave_up(mine, self._replica.state, self._name in their_members.voters):
-            return "says that this station holds rounds whose loss was accepted, so it must be emptied"
+            return DISOWNS
         return None
 
     def strangeness(self, peer: str, beat: Heartbeat) -> str | None:
