@@ -122,17 +122,16 @@ def test_processes_whose_files_list_other_stations_work_together(cluster):
     play(scenario)
 
 
-def test_a_peer_of_protocol_2_is_greeted_with_the_digest_that_it_expects(cluster, monkeypatch):
+def test_a_peer_of_protocol_3_is_greeted_with_the_digest_that_it_expects(cluster):
     cluster = structs.replace(cluster, hosts=Hosts(()), gateways=1)
-    digest = bytes.fromhex("acde6cabdd52dae1705be0d5534fb26bcefe2fce9631b52da7db32e6f19d121d")
-    greeting = b"oddspan:\0\2" + digest + bytes(8)
-    with monkeypatch.context() as patch:
-        patch.setattr("ssl.SSLContext.set_alpn_protocols", lambda *_: None)
-        context = tls_context(Path(cluster.keys), "b", server=False)
+    digest = bytes.fromhex("9d749e725dcf113e73eca4433e1e78f1edc2ad67b8172d0cb416cef6f8c354be")
+    greeting = b"oddspan:\0\3" + digest + bytes(8)
+    context = tls_context(Path(cluster.keys), "b", server=False)
 
     async def scenario(start):
         station = await start(cluster, "a", site=3000)
         reader, writer = await asyncio.open_connection(*cluster.addresses["a"], ssl=context)
+        assert writer.get_extra_info("ssl_object").selected_alpn_protocol()
         writer.write(len(greeting).to_bytes(4) + greeting)
         assert digest in await reader.readexactly(4 + len(greeting))
         await until(lambda: ("b", "up") in station.events)

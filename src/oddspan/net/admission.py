@@ -47,22 +47,18 @@ class Admission:
         is_known = peer in self.cluster.members or is_gateway
         return None if is_known and peer != self._name else f"is no peer of {self._name} in the cluster file"
 
-    def greeting(self, peer: str, is_current: bool = True) -> bytes:
+    def greeting(self, peer: str) -> bytes:
         """Hosts pass radio frames to each other, so two of them need the same firmware."""
         firmware = self._firmware if role_of(peer) == "host" else b""
-        return _MAGIC + PROTOCOL_VERSION.to_bytes(2) + self._agreement(is_current) + firmware
+        return _MAGIC + PROTOCOL_VERSION.to_bytes(2) + self.cluster.agreement(self._site) + firmware
 
-    def _agreement(self, is_current: bool) -> bytes:
-        """A peer `is_current` if its TLS handshake shows that its cluster file may list other stations."""
-        return self.cluster.agreement(self._site, () if is_current else self.cluster.station_names)
-
-    def disagreement(self, peer: str, greeting: bytes, is_current: bool = True) -> str | None:
-        own, head = self.greeting(peer, is_current), len(_MAGIC) + 2
+    def disagreement(self, peer: str, greeting: bytes) -> str | None:
+        own, head = self.greeting(peer), len(_MAGIC) + 2
         if not greeting.startswith(_MAGIC):
             return "runs oddspan 0.3.0 or earlier: upgrade it"
         if abs((version := int.from_bytes(greeting[len(_MAGIC) : head])) - PROTOCOL_VERSION) > 1:
             return f"has protocol {version}, not {PROTOCOL_VERSION}: upgrade one release at a time"
-        if not greeting[head:].startswith(self._agreement(is_current)):
+        if not greeting[head:].startswith(self.cluster.agreement(self._site)):
             return "has another length of round, or another cluster file"
         return None if greeting[head:] == own[head:] else "simulates the firmware of another release"
 

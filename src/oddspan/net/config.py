@@ -8,7 +8,7 @@ import hashlib
 import ipaddress
 import re
 import socket
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from functools import cached_property
 from pathlib import Path
 from typing import Annotated, Final, Literal, NamedTuple
@@ -275,12 +275,12 @@ class Cluster(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=Tru
     def folder(self, name: str) -> Path:
         return Path(self.data, name)
 
-    def agreement(self, site: object, stations: Sequence[str] = ()) -> bytes:
+    def agreement(self, site: object) -> bytes:
         """A digest of all that two processes must have in common to work together.
 
-        `site` is what no revision changes: the slots of a round. Protocol 2 needs the same `stations` too.
+        `site` is what no revision changes: the slots of a round.
         """
-        shared = (site, stations, len(self.host_addresses), self.hosts.cut_across)
+        shared = (site, (), len(self.host_addresses), self.hosts.cut_across)
         played = (self.seed, self.protocol, self.lockstep, float(self.speed))
         return hashlib.sha256(msgspec.msgpack.encode((shared, played))).digest()
 

@@ -161,7 +161,7 @@ def tls_context(folder: Path, name: str, *, server: bool) -> ssl.SSLContext:
     # A certificate names a process, not a machine. The transport checks that name.
     context.check_hostname = False
     context.verify_mode = ssl.CERT_REQUIRED
-    context.set_alpn_protocols(["oddspan"])  # Protocol 2 names none, and is greeted in its own way.
+    context.set_alpn_protocols(["oddspan"])  # Or protocol 3 would expect the greeting of protocol 2.
     if server:
         context.num_tickets = 0
     try:
