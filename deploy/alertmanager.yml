@@ -12,7 +12,7 @@ route:
   routes:
     - matchers: ['alertname = "OddspanAlarm"', 'kind =~ "outlier|limit|drift"']
       receiver: pager
-    - matchers: ['alertname = "OddspanNotSaving"']
+    - matchers: ['alertname =~ "OddspanNotSaving|OddspanDiskFilling"']
       receiver: pager
     - matchers: ['severity = "page"']    # the rules of alerts.yml
       receiver: pager

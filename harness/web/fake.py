@@ -239,6 +239,9 @@ class FakeBackend:
     def history(self):
         return self.log.history
 
+    def known_history(self):
+        return self.log.history
+
     async def revise(self, files, base, comment, operator="", bar=None, saved_ms=None):
         await self.await_pair()
         with self.log._lock:

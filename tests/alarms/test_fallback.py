@@ -14,10 +14,9 @@ from harness.web.alarms import history_to_lend, withheld
 from harness.web.fake import FakeBackend, Log, decide, served
 from harness.web.helpers import answered, eventually, small_site
 from oddspan.alarms.rules import Tracker
-from oddspan.api.times import Times
 from oddspan.history.index import AlarmIndex
-from oddspan.history.views import AlarmViews
 from oddspan.log.database import StoreError
+from oddspan.paging import fallback as falling_back
 from oddspan.paging import forecast, indexer
 from oddspan.paging.fallback import FallbackAlarms, LogLength
 
@@ -27,8 +26,7 @@ OVERLOAD = [1600, *SOUND[1:]]
 
 
 def fallback_of(backend, told):
-    views = AlarmViews(backend.site, Times(backend, lambda: backend.log.tip.rounds), backend.history)
-    return FallbackAlarms(backend, views, told, has_webhook=True)
+    return FallbackAlarms(backend, told, has_webhook=True)
 
 
 def told(fallback, backend, with_pending=False, is_stuck=False):
@@ -217,3 +215,32 @@ def test_a_pending_verdict_on_which_the_rules_fail_holds_up_no_page(tmp_path, pa
     with served(site := small_site(tmp_path), tmp_path, **pager.options()) as cluster:
         cluster.pending, cluster.saving = [decide(site, number, [4]) for number in range(4)], False
         eventually(lambda: pager.paged() == {"outlier-4-3"})
+
+
+@pytest.mark.parametrize("reads", ["fail", "hang"])
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_a_lone_station_pages_though_it_can_read_nothing_of_its_disk(
+    tmp_path, pager, quick, monkeypatch, reads, is_restarted
+):
+    def unreadable(*_):
+        if reads == "hang":
+            mended.wait()
+        raise StoreError("disk I/O error")
+
+    mended = threading.Event()
+    monkeypatch.setattr(falling_back, "READ_S", 0.2)
+    with served(site := small_site(tmp_path), tmp_path, **pager.options()) as cluster:
+        cluster.save(times=3)
+        answered(f"{cluster.urls[0]}/api/alarms")
+        if is_restarted:
+            cluster.stop(0)
+        (backend,) = cluster.backends
+        cluster.saving = backend.serving = False
+        backend.rounds = backend.notes = backend.time_ms = unreadable
+        if is_restarted:
+            cluster.start(0)
+        cluster.pending = [decide(site, number, [4]) for number in range(3, 6)]
+        try:
+            eventually(lambda: pager.paged() == {"outlier-4-5"})
+        finally:
+            mended.set()

@@ -15,7 +15,7 @@ from oddspan.alarms.notes import ActionStamp, PlanWorks
 from oddspan.alarms.panel import Panel
 from oddspan.api.backend import WebOptions
 from oddspan.history import index
-from oddspan.paging import indexer
+from oddspan.paging import indexer, stalls
 from oddspan.paging.service import Alerting
 
 SOUND = np.full(9, 600.0)
@@ -214,3 +214,12 @@ def test_records_that_are_dated_before_the_first_round_make_no_other_sensor_unre
         log.save_late(verdict(log.site, True, tick, SOUND, unreached=range(1, 9), in_turn=False))
     with closing(indexed(log)) as found:
         assert [each.event.rise.sensors for each in found.events(0, 9)] == [[(1, 2)]]
+
+
+def test_another_station_tells_of_the_feeds_standstill_for_a_leader_that_cannot(tmp_path, hook, monkeypatch):  # noqa: F811
+    monkeypatch.setattr(indexer, "STALL_S", 0.05)
+    monkeypatch.setattr(stalls, "FAILING_S", 0)
+    hook.dislikes = lambda body: body["changes"][0]["alarm"].startswith("saving-a")
+    with served(two_sided(tmp_path / "site"), tmp_path, stations=2, webhook=hook.url) as cluster:
+        cluster.feed_standstill = "no feed reaches this station"
+        eventually(lambda: [each["changes"][0]["alarm"] for each in hook.accepted] == ["saving-b-fed"])

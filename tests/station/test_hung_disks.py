@@ -10,10 +10,12 @@ from harness.log.stations import Stations
 from harness.log.wired import wired
 from harness.log.workload import exact
 from harness.sites import random_site
+from oddspan.log.database import DamagedRecordError
 from oddspan.log.messages import Heartbeat
 from oddspan.log.record import Identity
 from oddspan.log.replica import ReplicaReport, Role, State
 from oddspan.net.config import Cluster, Station
+from oddspan.station import revisions
 from oddspan.station.replica_thread import HUNG_S, ReplicaThread
 from oddspan.station.unqueued import UnqueuedVerdicts
 
@@ -120,3 +122,17 @@ def test_a_lone_station_on_an_empty_disk_judges_for_a_gateway_that_has_restarted
         cluster.run(40)
         queue = cluster.port_servers["b"].unqueued.queue
         assert queue and [each for each in queue.drafts.values() if each.is_verdict]
+
+
+def test_a_lone_station_judges_though_it_cannot_read_its_first_revision(tmp_path, monkeypatch):
+    def damaged(*_):
+        raise DamagedRecordError("note", 0)
+
+    with wired(tmp_path, 1) as cluster:
+        cluster.run(12)
+        cluster.stations.kill(*"abc")
+        monkeypatch.setattr(revisions, "read_revisions", damaged)
+        cluster.stations.start("b")
+        cluster.run(45)
+        pending = cluster.stations.machines["b"].replica_node.pending(0, 99)
+        assert cluster.taken[-2][1] in [each.name for each in pending if each.status == "complete"]

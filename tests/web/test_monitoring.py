@@ -213,6 +213,7 @@ def test_the_example_routes_send_damage_to_the_pager():
     assert receiver_of("alertname=OddspanAlarm", "kind=outlier") == "pager"
     assert receiver_of("alertname=OddspanAlarm", "kind=low_battery") == "mail"
     assert receiver_of("alertname=OddspanNotSaving", "station=a") == "pager"
+    assert receiver_of("alertname=OddspanDiskFilling", "station=a") == "pager"
 
 
 def test_every_query_of_the_grafana_dashboard_finds_data_in_prometheus(processes, tmp_path):

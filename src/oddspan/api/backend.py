@@ -60,6 +60,9 @@ class Backend(Protocol):
     def history(self) -> History:
         """The saved revisions, with that of every round that has been saved or is pending here."""
 
+    def known_history(self) -> History:
+        """As last read, which covers every pending verdict. It neither blocks nor fails."""
+
     async def revise(
         self,
         files: SiteFiles,

@@ -10,8 +10,10 @@ import asyncio
 import time
 from collections import defaultdict, deque
 from collections.abc import Callable, Hashable, Sequence
+from concurrent.futures import Future
 from contextlib import suppress
-from typing import Final, NamedTuple, TypeVar
+from functools import partial
+from typing import Any, Final, NamedTuple, TypeVar
 
 import msgspec
 
@@ -19,20 +21,22 @@ from oddspan.alarms.findings import Findings, decoded
 from oddspan.alarms.notes import Delivered
 from oddspan.api.backend import Backend, Unavailable
 from oddspan.api.models import Status
-from oddspan.history.views import AlarmViews
 from oddspan.log.database import StoreError
 from oddspan.log.decision import Decision, is_fed, is_fed_round, time_of
 from oddspan.log.late import encoded_verdict, is_verdict
 from oddspan.log.record import LogRecord, Note, RoundRecord
 from oddspan.paging import forecast
 from oddspan.paging.forecast import Ahead, Forecast
+from oddspan.runtime.threads import Threads
 
+T = TypeVar("T")
 R = TypeVar("R", Note, RoundRecord)
 
 RECENT_RECORDS: Final = 1000
 """Unless a station knows better, all is taken to be told but for so many rounds and notes."""
 _KNOWN_RECORDS: Final = 256
 """So many before the untold ones show what was in alarm. With fewer, more old damage pages again."""
+READ_S: Final = 3.0
 _READ_BYTES: Final = 16 << 20
 _AT_A_READ: Final = 64
 _LEFT_OVER: Final = 100_000
@@ -72,13 +76,39 @@ class _SavedVerdict(NamedTuple):
         return 0 if self.lane[1] else time_of(self.body) or 0, self.number
 
 
+class _HastyReader:
+    """A disk that hangs must not hold up the pending verdicts, which are in memory."""
+
+    def __init__(self) -> None:
+        self._thread = Threads("fallback")
+        self._last: Future[Any] | None = None
+
+    def read(self, work: Callable[[], T]) -> T:
+        if self._last is None or self._last.done():
+            self._last = reading = self._thread.submit(work)
+            with suppress(TimeoutError):
+                return reading.result(READ_S)
+        raise StoreError("its disk does not answer")
+
+    def last(self, read: Callable[[int, int], Sequence[R]], numbers: range) -> list[R]:
+        """The newest first, until they are too many or one cannot be read."""
+        found, size = list[R](), 0
+        with suppress(StoreError, Unavailable):
+            while numbers and size < _READ_BYTES:
+                part = numbers[-min(len(found) + 1, _AT_A_READ) :]
+                if len(records := self.read(partial(read, part.start, len(part)))) < len(part):
+                    break
+                found += reversed(records)
+                size += sum(len(each.body) for each in records)
+                numbers = numbers[: -len(part)]
+        return found
+
+
 class FallbackAlarms:
     """For one spell without an index. `told` is None if the station has not had one since its start."""
 
-    def __init__(
-        self, backend: Backend, views: AlarmViews, told: LogLength | None, has_webhook: bool
-    ) -> None:
-        self._backend, self._views = backend, views
+    def __init__(self, backend: Backend, told: LogLength | None, has_webhook: bool) -> None:
+        self._backend, self._reader = backend, _HastyReader()
         self._told, self._has_webhook = told, has_webhook
         self._forecast: Forecast | None = None
         self._read = LogLength(0, 0)
@@ -116,7 +146,7 @@ class FallbackAlarms:
         self._read = told = LogLength(*map(min, self._told, end))
         known = self._verdicts(LogLength(*(max(each - _KNOWN_RECORDS, 0) for each in told)), told)
         first = min((each.number for each in known if each.is_round), default=told.rounds)
-        own, self._waiting = Forecast.fresh(self._backend, self._views, first, []), deque(known)
+        own, self._waiting = Forecast.fresh(self._backend, first, []), deque(known)
         delays = self._backend.site.alarms
         self._judge(own, forecast.SLICE_S)
         self._keep_newest(max(2 * delays.on_rounds, delays.unreached_rounds))
@@ -129,7 +159,7 @@ class FallbackAlarms:
         """The end of the last findings or, with a webhook, of the last before a note of its progress."""
         oldest = LogLength(*(max(each - RECENT_RECORDS, 0) for each in end))
         is_delivered = not self._has_webhook
-        for note in _last(self._backend.notes, range(oldest.notes, end.notes)):
+        for note in self._reader.last(self._backend.notes, range(oldest.notes, end.notes)):
             content = decoded(_PROGRESS, note.body)
             is_delivered |= isinstance(content, Delivered)
             if is_delivered and isinstance(content, Findings):
@@ -147,8 +177,11 @@ class FallbackAlarms:
 
     def _verdicts(self, start: LogLength, end: LogLength) -> list[_SavedVerdict]:
         """The last ones of that stretch, in order."""
-        rounds = _last(self._backend.rounds, range(start.rounds, end.rounds))
-        notes = _last(self._backend.notes, range(start.notes, end.notes))
+        rounds = self._reader.last(self._backend.rounds, range(start.rounds, end.rounds))
+        notes = self._reader.last(self._backend.notes, range(start.notes, end.notes))
+        if rounds or notes:
+            with suppress(StoreError):
+                self._reader.read(self._backend.history)  # It then knows their revisions.
         self._left += ((True, each) for each in range(start.rounds, end.rounds - len(rounds))[-_LEFT_OVER:])
         self._left += ((False, each) for each in range(start.notes, end.notes - len(notes))[-_LEFT_OVER:])
         return sorted(filter(None, (*map(_SavedVerdict.of, rounds), *map(_SavedVerdict.of, notes))))
@@ -171,7 +204,8 @@ class FallbackAlarms:
         while self._left and time.monotonic() < until_s:
             is_round, number = self._left.popleft()
             with suppress(StoreError):
-                records = (self._backend.rounds if is_round else self._backend.notes)(number, 1)
+                read = self._backend.rounds if is_round else self._backend.notes
+                records: Sequence[LogRecord] = self._reader.read(partial(read, number, 1))
                 for verdict in filter(None, map(_SavedVerdict.of, records)):
                     _take(own, verdict)
 
@@ -183,17 +217,3 @@ def _take(own: Forecast, verdict: _SavedVerdict) -> None:
         own.take([decision])
     else:
         own.take_late(decision.numbered(decision.tick))
-
-
-def _last(read: Callable[[int, int], Sequence[R]], numbers: range) -> list[R]:
-    """The newest first, until they are too many or one cannot be read."""
-    found, size = list[R](), 0
-    with suppress(StoreError, Unavailable):
-        while numbers and size < _READ_BYTES:
-            part = numbers[-min(len(found) + 1, _AT_A_READ) :]
-            if len(records := read(part.start, len(part))) < len(part):
-                break
-            found += reversed(records)
-            size += sum(len(each.body) for each in records)
-            numbers = numbers[: -len(part)]
-    return found

@@ -2,6 +2,7 @@
 
 No verdict stops it. One on which the rules fail leaves the panel as it was, and goes to a spare panel that
 remembers only such verdicts. So a fault in what is remembered costs a repeated page, and no missed one.
+Nor does it read the store, whose disk may have failed.
 """
 
 import asyncio
@@ -22,6 +23,7 @@ from oddspan.alarms.panel import Panel
 from oddspan.alarms.rules import Tracker
 from oddspan.api.backend import Backend, Unavailable
 from oddspan.api.models import Change
+from oddspan.api.times import Times
 from oddspan.history.episodes import NumberedEvent
 from oddspan.history.views import AlarmViews
 from oddspan.log.database import StoreError
@@ -62,9 +64,8 @@ class _Loan(NamedTuple):
 
 
 class Forecast:
-    def __init__(self, backend: Backend, views: AlarmViews, panel: Panel, raised: list[Ahead]) -> None:
+    def __init__(self, backend: Backend, panel: Panel, raised: list[Ahead]) -> None:
         self._backend = backend
-        self._views = views
         self._panel = panel
         self.raised = raised
         self._loan: _Loan | None = None
@@ -81,9 +82,9 @@ class Forecast:
         self._trouble = Trouble("")
 
     @classmethod
-    def fresh(cls, backend: Backend, views: AlarmViews, rounds: int, raised: list[Ahead]) -> "Forecast":
+    def fresh(cls, backend: Backend, rounds: int, raised: list[Ahead]) -> "Forecast":
         """One that knows of nothing before that round."""
-        return cls(backend, views, Panel(Tracker(rounds=rounds)), raised)
+        return cls(backend, Panel(Tracker(rounds=rounds)), raised)
 
     @property
     def rounds(self) -> int:
@@ -137,12 +138,10 @@ class Forecast:
         before = msgspec.msgpack.encode(self._panel)
         try:
             judge(self)
-        except (Unavailable, StoreError):
-            raise
         except Exception as error:
             self._trouble.report("the alarms' rules fail on a verdict", "judging it apart", bug=error)
             self._panel = msgspec.msgpack.decode(before, type=Panel)
-            fresh = self.fresh(self._backend, self._views, rounds, self.raised)
+            fresh = self.fresh(self._backend, rounds, self.raised)
             for spare in filter(None, (self._spare, fresh)):
                 self._spare = None
                 with suppress(Exception):
@@ -151,28 +150,28 @@ class Forecast:
                     return
 
     def _take_late(self, decision: Decision) -> None:
-        verdict, history, views = self._opened(decision, self._backend.history())
+        verdict, history = self._opened(decision, logged := self._backend.known_history())
         if verdict.status != "refused" or (verdict.in_turn and not verdict.withheld):
             self._doubt_latches(0, site := history.sites[verdict.revision])
             latest = (self._loan.history if self._loan else history).site
             events = self._panel.take_late(verdict, site, self._panel.alarms.get, latest=latest)
-            self.raised += as_ahead(events, history, self._backend.history(), views, verdict)
+            self.raised += as_ahead(events, history, logged, self._backend, verdict)
 
-    def _opened(self, decision: Decision, logged: History) -> tuple[Decision, History, AlarmViews]:
+    def _opened(self, decision: Decision, logged: History) -> tuple[Decision, History]:
         """A withheld verdict counts, as it is true under the revision that the gateways go by."""
         if (held := decision.withheld) and (borrowed := self._backend.borrowed(held.seal)):
-            return decision.opened(), borrowed, self._views.by(borrowed)
+            return decision.opened(), borrowed
         if held:
             self._unlent.add(held.seal)
-        return decision, logged, self._views
+        return decision, logged
 
     def _take_round(self, round: Decision, is_pending: bool) -> None:
-        logged, first = self._backend.history(), self._backend.first_unsaved()
-        decision, history, views = self._opened(round, logged)
+        logged, first = self._backend.known_history(), self._backend.first_unsaved()
+        decision, history = self._opened(round, logged)
         loan = self._loan
         if loan and decision.status == "refused" and not loan.holds_in(history, decision.revision):
             # A start refuses rounds before it has borrowed again, so only a verdict ends a loan.
-            history, views = loan.history, self._views.by(loan.history)
+            history = loan.history
             bare = refused(decision.round, decision.reason or "")
             decision = structs.replace(bare, revision=loan.revision, time_ms=decision.time_ms)
         elif decision.reason != LACKS_REVISION:
@@ -187,7 +186,7 @@ class Forecast:
             self._panel.tracker.doubt_absences(missed_rounds, site)
             self._judged_rounds = decision.round + 1
             events = self._panel.take_round(decision, site)
-            self.raised += as_ahead(events, history, logged, views, decision)
+            self.raised += as_ahead(events, history, logged, self._backend, decision)
 
     def _missed_before(self, decision: Decision, site: Site) -> int:
         """The rounds that others may have judged. A change of clock skips no number, so there time counts."""
@@ -222,20 +221,37 @@ def copy_of(panel: Panel) -> Panel:
     return msgspec.msgpack.decode(msgspec.msgpack.encode(panel), type=Panel)
 
 
+class _PageTimes:
+    """Dates the pages of a verdict by that alone. Those of saved rounds do without a store that fails."""
+
+    def __init__(self, backend: Backend, verdict: Decision | None) -> None:
+        self._backend, self._verdict = backend, verdict
+        self.site, self.start_time = backend.site, backend.start_time
+
+    def time_ms(self, round: int) -> int | None:
+        with suppress(Unavailable, StoreError):
+            return self._verdict.time_ms if self._verdict else self._backend.time_ms(round)
+        return None
+
+
 def as_ahead(
     events: list[StoredEvent],
     history: History,
     logged: History,
-    views: AlarmViews,
-    pending: Decision | None = None,
+    backend: Backend,
+    verdict: Decision | None = None,
 ) -> list[Ahead]:
+    if not (events := [each for each in events if each.change == "raised"]):
+        return []
+    views = AlarmViews(
+        history.site, Times(_PageTimes(backend, verdict), lambda: sys.maxsize), lambda: history
+    )
     found = []
     for event in events:
-        if event.change == "raised":
-            change, rise = views.change(NumberedEvent(0, event, None)), event.rise
-            when = views.pending_time(pending) if pending else change.time
-            when = views.moment(rise.time_ms) if rise.time_ms else when
-            time_ms = pending.time_ms if pending and not rise.late else None
-            page = EarlyPage.of(rise, history, logged)._replace(time_ms=time_ms)
-            found.append(Ahead(replace(change, change="unsaved_raised", time=when), page))
+        change, rise = views.change(NumberedEvent(0, event, None)), event.rise
+        when = views.pending_time(verdict) if verdict else change.time
+        when = views.moment(rise.time_ms) if rise.time_ms else when
+        time_ms = verdict.time_ms if verdict and not rise.late else None
+        page = EarlyPage.of(rise, history, logged)._replace(time_ms=time_ms)
+        found.append(Ahead(replace(change, change="unsaved_raised", time=when), page))
     return found

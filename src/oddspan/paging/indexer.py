@@ -135,8 +135,8 @@ class AlarmIndexer:
 
     @property
     def behind(self) -> bool:
-        """It has been behind the log for `LAG_S`, whatever the cause."""
-        return self._indexing.beyond(LAG_S) is not None
+        """It has been behind the log for `LAG_S`, whatever the cause, or no question could get through."""
+        return bool(self._indexing.beyond(LAG_S) or self._working.beyond(LAG_S))
 
     @property
     def long_behind(self) -> str | None:

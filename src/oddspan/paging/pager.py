@@ -9,8 +9,8 @@ that cannot say what to tell, `fallback.py` does.
 import asyncio
 import math
 import time
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager, suppress
 from datetime import datetime
 from functools import partial
 from pathlib import Path
@@ -49,6 +49,7 @@ REPLAY_S: Final = 60.0
 """After a restore, a feed gets so long to begin judging the lost rounds again, and to go on with that."""
 STAGGER: Final = 0.2
 """Each station after the leader waits longer by this share, so that two seldom stand in at once."""
+_BEHIND: Final = "its alarms are behind its log"
 
 
 class _UntoldStandstill(Struct, frozen=True, array_like=True, tag="standstill"):
@@ -87,8 +88,8 @@ class Pager:
         self._has_webhook = options.webhook is not None
         self._fed, self._fed_s = watch.status.fed, -math.inf
         """How many fed rounds are saved, and when it saw the last of them come."""
-        self._untold: dict[str, str] = {}
-        """The cause in the last `_UntoldStandstill`, by its id."""
+        self._untold: dict[bool, tuple[str, str]] = {}
+        """The id and the cause of each side's last `_UntoldStandstill`, by whether it is the fed one."""
 
     @property
     def stations(self) -> list[str]:
@@ -116,7 +117,7 @@ class Pager:
     def is_troubled(self) -> bool:
         """No rounds are being saved, as far as it knows, though perhaps not for long yet."""
         status = self.watch.status
-        has_stopped = "rounds" in status.stalls or _standstill_id(status) in self._untold
+        has_stopped = "rounds" in status.stalls or bool(self._untold_cause(False))
         return not status.saving or self._unable.is_waiting or has_stopped
 
     @property
@@ -156,7 +157,11 @@ class Pager:
         if what == "alarms":
             is_over = self.indexer.has_started and not self.lacks_alarms
         else:
-            is_troubled = bool(self.watch.status.feed_standstill) if what == "fed" else self.is_troubled
+            is_troubled = (
+                bool(self.watch.status.feed_standstill or self._untold_cause(True))
+                if what == "fed"
+                else self.is_troubled
+            )
             is_over = not (is_troubled or is_inherited) or (what == "fed" and not self.backend.site.fed)
             is_over |= self.saved(what) != rounds
         # Without an index, what went ahead cannot be handed over, and the page for the alarms stands for it.
@@ -177,7 +182,11 @@ class Pager:
     async def run(self, is_mute: Callable[[], bool]) -> None:
         """It `is_mute` while it cannot reach its webhook, or any of its Alertmanagers."""
         await together(
-            self._follow_status(), self._fall_back(), self._hand_over(), self._share_standstill(is_mute)
+            self._follow_status(),
+            self._fall_back(),
+            self._hand_over(),
+            self._share_standstill(is_mute, fed=False),
+            self._share_standstill(is_mute, fed=True),
         )
 
     async def pause(self, status: Status, most_s: float = float("inf")) -> None:
@@ -194,17 +203,24 @@ class Pager:
 
         If `settled`, findings that a pair is saving are awaited, as a slow disk may always have some.
         """
-        with suppress(TimeoutError):
+        async with self._while_abreast():
+            await self.indexer.ready(settled=False, is_patient=is_patient)
+            settled |= self.indexer.owes_conversion
+            return await self.indexer.ask(question, settled=settled, is_patient=True)
+
+    @asynccontextmanager
+    async def _while_abreast(self) -> AsyncIterator[None]:
+        if self.indexer.behind:
+            raise Unavailable(_BEHIND)
+        try:
             async with asyncio.timeout(ASK_TIMEOUT_S) as limit:
                 self._asking.add(limit)
                 try:
-                    if not self.indexer.behind:
-                        await self.indexer.ready(settled=False, is_patient=is_patient)
-                        settled |= self.indexer.owes_conversion
-                        return await self.indexer.ask(question, settled=settled, is_patient=True)
+                    yield
                 finally:
                     self._asking.discard(limit)
-        raise Unavailable("its alarms are behind its log")
+        except TimeoutError:
+            raise Unavailable(_BEHIND) from None
 
     async def ask_of_saved(self, question: Callable[[AlarmIndex], T]) -> T:
         """Later findings change no saved event, so none is awaited."""
@@ -216,7 +232,8 @@ class Pager:
             has_log = self.watch.status.log is not None
             rises = self._fallback.raised if self._fallback else []
             if not self.lacks_alarms and (self.is_alone or self.leads):
-                rises = await self._unsaved.raised_so_far()
+                async with self._while_abreast():
+                    rises = await self._unsaved.raised_so_far()
             pages = (each.page for each in rises if each.page)
             if kept := self._early.keep(each._replace(is_numbered=has_log) for each in pages):
                 await self.write(partial(self._early.write, kept))
@@ -267,7 +284,7 @@ class Pager:
 
     def _new_fallback(self) -> FallbackAlarms:
         told = min(self._told.values()) if len(self._told) == self._senders else None
-        return FallbackAlarms(self.backend, self.views, told, self._has_webhook)
+        return FallbackAlarms(self.backend, told, self._has_webhook)
 
     def _follow(self, status: Status) -> None:
         before, self._saved = self._saved, (status.last_saved, status.late + status.fed)
@@ -275,7 +292,7 @@ class Pager:
             self._unable.begin("it has no pair")
         elif not status.pending or self._saved != before:  # A pair that saves nothing ends no outage.
             self._unable.end()
-        if cause := status.stalls.get("rounds") if self.leads else self._untold.get(_standstill_id(status)):
+        if cause := status.stalls.get("rounds") if self.leads else self._untold_cause(False):
             self._standstill.blame(cause)
         else:
             self._standstill.end()
@@ -283,25 +300,38 @@ class Pager:
             self._fed, self._fed_s = status.fed, time.monotonic()
         # The feed may reach only the others, who pass its rounds on. So one must be overdue too.
         is_overdue = time.monotonic() - self._fed_s > self.backend.site.side(True).round_seconds
-        if self.leads and status.feed_standstill and is_overdue:
-            self._feed_standstill.blame(status.feed_standstill)
+        if (
+            cause := (status.feed_standstill if is_overdue else None)
+            if self.leads
+            else self._untold_cause(True)
+        ):
+            self._feed_standstill.blame(cause)
         else:
             self._feed_standstill.end()
         if (needed := self.is_alone and status.log is not None) != self.indexer.needed:
             self.indexer.needed = needed
             self.watch.changed.fire()
 
-    async def _share_standstill(self, is_mute: Callable[[], bool]) -> None:
+    def _untold_cause(self, fed: bool) -> str | None:
+        name, cause = self._untold.get(fed, ("", None))
+        return cause if name == _standstill_id(self.watch.status, fed) else None
+
+    async def _share_standstill(self, is_mute: Callable[[], bool], fed: bool) -> None:
         """Only the leader knows that rounds have stopped. If it alone has gateways, it cannot give way."""
-        known = None
+        known, standstill = None, self._feed_standstill if fed else self._standstill
         while True:
-            name = _standstill_id(status := self.watch.status)
+            name = _standstill_id(status := self.watch.status, fed)
             with suppress(Unavailable, StoreError):
-                if self.is_paired and known != (name, status.notes):
+                if (
+                    self.is_paired
+                    and known != (name, status.notes)
+                    and (self.backend.site.has_sides or not fed)
+                ):
                     note = await asyncio.to_thread(self.backend.note, name)
-                    untold = decoded(_STANDSTILL, note.body) if note else None
-                    known, self._untold = (name, status.notes), {name: untold.cause} if untold else {}
-                elif self.leads and (cause := self._standstill.stall) and is_mute() and not self._untold:
+                    if untold := decoded(_STANDSTILL, note.body) if note else None:
+                        self._untold[fed] = name, untold.cause
+                    known = name, status.notes
+                elif self.leads and (cause := standstill.stall) and is_mute() and not self._untold_cause(fed):
                     await self.save(msgspec.msgpack.encode(_UntoldStandstill(cause)), name)
             await self.pause(status)
 
@@ -369,9 +399,9 @@ class PagingTurn:
         return sorted(self._pager.stations, key=lambda name: name != status.leader).index(status.name)
 
 
-def _standstill_id(status: Status) -> str:
+def _standstill_id(status: Status, fed: bool) -> str:
     """A further round ends the standstill, and another leader judges for itself."""
-    return f"standstill_{status.term}_{status.last_saved}"
+    return f"standstill_{status.term}_{f'fed_{status.fed}' if fed else status.last_saved}"
 
 
 def last_fed_ms(status: Status) -> int | None:

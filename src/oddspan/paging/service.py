@@ -35,7 +35,7 @@ class Alerting:
         self.times = Times(backend, lambda: self.watch.rounds)
         self.views = AlarmViews(backend.site, self.times, backend.history)
         self.indexer = AlarmIndexer(backend, self.watch, options.folder)
-        self.unsaved = UnsavedAlarms(backend, self.watch, self.indexer, self.views)
+        self.unsaved = UnsavedAlarms(backend, self.watch, self.indexer)
         self.fetching = Fetching(backend, self.watch, self.indexer)
         self._pager = Pager(options, backend, self.watch, self.indexer, self.unsaved, self.views)
         self.timekeeper = Timekeeper(self._pager, self.true_ms, fed=False)

@@ -6,7 +6,6 @@ from oddspan.alarms.panel import Panel
 from oddspan.api.backend import Backend
 from oddspan.api.watch import StatusWatch
 from oddspan.history.index import AlarmIndex
-from oddspan.history.views import AlarmViews
 from oddspan.paging.forecast import Ahead, Forecast, as_ahead, copy_of
 from oddspan.paging.indexer import AlarmIndexer
 
@@ -14,13 +13,10 @@ from oddspan.paging.indexer import AlarmIndexer
 class UnsavedAlarms:
     """The saved alarms' state is copied, and taken on through the pending rounds."""
 
-    def __init__(
-        self, backend: Backend, watch: StatusWatch, indexer: AlarmIndexer, views: AlarmViews
-    ) -> None:
+    def __init__(self, backend: Backend, watch: StatusWatch, indexer: AlarmIndexer) -> None:
         self._backend = backend
         self._watch = watch
         self._indexer = indexer
-        self._views = views
         self._lock = asyncio.Lock()
         self._built_on: tuple[int, int, int] | None = None
         """The rounds, notes and recounts on which the forecast is built."""
@@ -45,7 +41,7 @@ class UnsavedAlarms:
             basis = self._watch.rounds, status.notes, self._backend.recounts()
             if forecast is None or (forecast.is_whole and (forecast.is_outdated or basis != self._built_on)):
                 state = await self._indexer.ask(self._state, settled=False)
-                forecast = Forecast(self._backend, self._views, *state)
+                forecast = Forecast(self._backend, *state)
                 self._built_on = basis
             await forecast.take_pending()
             self._forecast = forecast
@@ -54,5 +50,5 @@ class UnsavedAlarms:
     def _state(self, index: AlarmIndex) -> tuple[Panel, list[Ahead]]:
         """Saving may have stopped between a round and its findings."""
         events = [event for each in index.progress.unsaved for event in each.finding.events]
-        history = self._backend.history()
-        return copy_of(index.memory.panel), as_ahead(events, history, history, self._views)
+        history = self._backend.known_history()
+        return copy_of(index.memory.panel), as_ahead(events, history, history, self._backend)

@@ -109,6 +109,9 @@ class StationBackend:
     def history(self) -> History:
         return self._pair.revisions.history()
 
+    def known_history(self) -> History:
+        return self._pair.revisions.known
+
     async def revise(
         self,
         files: SiteFiles,

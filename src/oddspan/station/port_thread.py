@@ -32,6 +32,7 @@ from oddspan.protocol.revisions import FROM_THE_START, LENDING_S, beginning
 from oddspan.protocol.wire import Wants
 from oddspan.runtime.steady import steady_s
 from oddspan.settings.limits import MAX_ROUNDS
+from oddspan.site.history import History
 from oddspan.site.model import Site
 from oddspan.station.dating import AGREEMENT_MS
 from oddspan.station.peers import LogView
@@ -67,6 +68,8 @@ class PortThread(Worker):
         self._site = site
         """The revision 0 that the port server was made for."""
         self._followed = 0, 0
+        self._is_vouched = False
+        """It has a peer's revision 0, in place of one that it cannot read."""
         self._round_slots = settings_for(site, cluster.protocol).round_slots
         self._sighted = FIRST_CLOCK, (-1, False)
         """The clock and the stage of the last sighting."""
@@ -172,17 +175,32 @@ class PortThread(Worker):
         return self._pair.judges_without_log
 
     def _begin_with(self, peer: int, report: GatewayToStation) -> None:
-        """The site folder may have been revised, so it asks for revision 0 unless the digest shows that."""
-        history = None
-        with suppress(DecodeError):
-            history = beginning(self._pair.revisions.known, report)
-        if history:
+        if history := self._beginning(peer, report):
             self._pair.revisions.known, self._pair.judges_without_log = history, True
             self._renew(history.sites[0])
             self.port_server.log_view = LogView(report.log, age_s=math.inf, outdated=True, lost=True)
-        elif steady_s() > self._asked_s + LENDING_S:
+
+    def _beginning(self, peer: int, report: GatewayToStation) -> History | None:
+        """The site folder may have been revised, so it asks for revision 0 unless the digest shows that."""
+        with suppress(DecodeError):
+            if history := beginning(self._pair.revisions.known, report):
+                return history
+        if steady_s() > self._asked_s + LENDING_S:
             reply = StationToGateway if self._cluster.gateways or peer == FEED_PEER else StationToHost
             self._asked_s, self._asking = steady_s(), [(peer, reply(log=report.log, wants=FROM_THE_START))]
+        return None
+
+    def _vouched_for(self, status: ReplicaStatus) -> History | None:
+        """For a lone station that cannot read its revision 0. The log's identity vouches for a peer's."""
+        revisions, identity = self._pair.revisions, status.identity
+        if not identity or revisions.saved or not revisions.behind or self._pair.alone_s <= HUNG_S:
+            return None
+        for peer, report, *_ in [*self._reports]:
+            if report and report.log in ("", identity.log) and not self._is_vouched:
+                history = self._beginning(peer, report)
+                if history and history.sites[0].fingerprint == identity.site:
+                    revisions.known, self._is_vouched = history, True
+        return revisions.known if self._is_vouched else None
 
     def _renew(self, first: Site) -> None:
         """A port server is made for one revision 0."""
@@ -194,7 +212,7 @@ class PortThread(Worker):
         """Returns whether the log has said what the site is. A run waits for all of its revisions."""
         cluster, status = self._cluster, self._pair.replica_node.status
         horizon = MAX_ROUNDS if cluster.lockstep else status.rounds + SCRIPT_LEAD_ROUNDS
-        history = self._pair.revisions.tend(horizon, cluster.site_revision)
+        history = self._pair.revisions.tend(horizon, cluster.site_revision) or self._vouched_for(status)
         if history is None or (cluster.lockstep and any(True for _ in history.unplayed())):
             return False
         self._renew(history.sites[0])
