@@ -187,3 +187,14 @@ def test_a_second_failure_of_a_fed_gauge_is_another_alert_while_the_mesh_is_down
         story.play(14)
         story.play(3, damaged(-80))
         assert eventually(firing) != first
+
+
+def test_lasting_fed_damage_rises_once_after_a_restore_though_the_mesh_has_never_saved_a_round(tmp_path):
+    log = Log(two_sided(tmp_path))
+    for tick in range(16):
+        log.save_late(verdict(log.site, True, tick, damaged(-100)))
+        if tick == 3:
+            log.save_note(msgpack.encode(Act(b"1", ("outlier-1-0",), "", "")))
+            log.save_note(msgpack.encode(Started("a", None, True, (0, log.tip.notes))))
+    with closing(indexed(log)) as index:
+        assert [each.event.change for each in index.events(0, 9)] == ["raised", "acknowledged", "raised"]

@@ -308,14 +308,16 @@ def shared(tmp_path_factory):
 
 
 def test_a_restart_reads_only_what_is_new(cluster, monkeypatch):
-    catch_up, filed = service.SensorValues._catch_up, []
+    file, filed = service.SensorValues._file, []
 
-    async def noted(values, rounds):
-        await catch_up(values, rounds)
+    async def noted(values):
+        rounds = values.rounds
+        await file(values)
         filed.append(rounds)
 
-    cluster.stop(1)
-    monkeypatch.setattr(service.SensorValues, "_catch_up", noted)
+    cluster.stop_all()
+    monkeypatch.setattr(service.SensorValues, "_file", noted)
+    cluster.start(0)
     cluster.save(outliers=[4], times=600)
     eventually(lambda: max(filed, default=0) >= 2 * VALUE_BLOCK)
     post(cluster.urls[0], "acknowledge")

@@ -390,7 +390,10 @@ class Panel(Struct, omit_defaults=True):
         rounds, notes = self.restored or (0, 0)
         rose = alarm.escalation[0] if alarm.escalation else alarm.origin.alarm.raised
         is_seen = alarm.shelf or (alarm.acknowledged is not None and alarm.acknowledged >= notes)
-        return rose < rounds and not (is_seen or alarm.id in self.risen)
+        # A fed alarm bears round 0 before the mesh has saved that.
+        return (rose < rounds or (not rounds and self.is_fed(alarm))) and not (
+            is_seen or alarm.id in self.risen
+        )
 
     def _raise_restored_absences(self, tracker: Tracker, decision: Decision) -> list[StoredEvent]:
         """Their sensors may have come back and failed again in what was lost, under an alarm that is gone."""
