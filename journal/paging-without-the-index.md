@@ -19,7 +19,7 @@ The old fallback began after 15 s, and read the same records in the same order w
 Once the index is 4 s behind, for any cause, `paging/fallback.py` judges the verdicts that come after the last one whose alarms were told. After 15 s the station also pages `not_saving`.
 
 - **Where it begins.** Each sender notes how far the index was settled when it last had nothing to tell. After a start, the log's last findings and notes of progress stand in for that.
-- **Live work first.** It goes in the log's order for half a second, which gives the ids that the index will give. Then it keeps only the newest six verdicts of each side's rounds and late verdicts.
+- **Live work first.** It goes in the log's order for half a second, which gives the ids that the index will give. Then it keeps only the newest six verdicts of each side's rounds and late verdicts, and those take turns.
 - **No verdict stops it.** The panel is encoded before each verdict, and restored if the rules fail. A spare panel then tries that verdict.
 - **No sender waits.** It has a task of its own, and a question to the index is given up when that falls behind.
 - **Who does it.** The leader, a station that is alone, and any whose index has kept failing for 15 s, as the leader's route may be cut.
@@ -32,6 +32,7 @@ Once the index is 4 s behind, for any cause, `paging/fallback.py` judges the ver
 | Copy the index's panel, and skip the backlog | Not built. It would know shelves and works, but there is no panel when the index is stuck or missing, so both ways would be needed |
 | A fresh panel after each failure | Not built. If every late verdict fails, the rounds between them never count up to `on_rounds` |
 | Count the skipped rounds as missed | Tried. A rebuild of 2,500 rounds paged an acknowledged alarm again, twice |
+| Keep the newest verdicts in the log's order | Tried. The mesh's overload waited for six of the flood's, and paged 12 s after its verdict |
 | One page for stuck alarms and for stopped rounds | Not built. A stuck index can last until an upgrade, and would hide a real outage all that time |
 | The fallback above | Kept |
 
@@ -40,8 +41,8 @@ With real processes on a busy machine, one run each:
 | case | before | after |
 |---|---|---|
 | A live overload behind 36,579 late verdicts | No page in 30 s | 5 s |
-| A mesh's overload behind a flood of 6,000 fed gauges | No page in 30 s | 12 s after its verdict |
-| A lone station without its store | Never | Paged |
+| A mesh's overload behind a flood of 6,000 fed gauges | No page in 30 s | 1 s after its verdict |
+| A lone station whose disk fails reads too | Never | 11 s after the overload |
 
 ## Costs
 

@@ -244,3 +244,12 @@ def test_a_lone_station_pages_though_it_can_read_nothing_of_its_disk(
             eventually(lambda: pager.paged() == {"outlier-4-5"})
         finally:
             mended.set()
+
+
+def test_one_side_waits_for_no_more_than_a_few_of_the_others_slow_verdicts(tmp_path, slow_rules):
+    log = Log(site := two_sided(tmp_path))
+    for tick in range(1, 100):
+        log.save_late(verdict(site, True, tick, SOUND))
+    log.save(verdict(site, False, 0, OVERLOAD))
+    assert told(fallback_of(backend := FakeBackend(log), LogLength(0, 0)), backend)
+    assert slow_rules.index(0) <= 2

@@ -113,6 +113,7 @@ class FallbackAlarms:
         self._forecast: Forecast | None = None
         self._read = LogLength(0, 0)
         self._waiting = deque[_SavedVerdict]()
+        self._last_lane: tuple[bool, bool] | None = None
         self._left = deque[tuple[bool, int]](maxlen=_LEFT_OVER)
         """The records that it has passed over: whether each is a round, and its number."""
         self._recounts: int | None = None
@@ -167,10 +168,12 @@ class FallbackAlarms:
         return oldest
 
     def _take_saved(self, own: Forecast, end: LogLength, is_stuck: bool) -> bool:
+        is_overrun = bool(self._waiting)
         self._waiting += self._verdicts(self._read, end)
         self._read = LogLength(*map(max, self._read, end))
+        if is_overrun:
+            self._keep_newest(2 * self._backend.site.alarms.on_rounds)
         self._judge(own, forecast.SLICE_S)
-        self._keep_newest(2 * self._backend.site.alarms.on_rounds)
         if is_stuck and not self._waiting:
             self._judge_left_over(own)
         return bool(self._waiting or (is_stuck and self._left))
@@ -189,14 +192,17 @@ class FallbackAlarms:
     def _judge(self, own: Forecast, most_s: float) -> None:
         until_s = time.monotonic() + most_s
         while self._waiting and time.monotonic() < until_s:
+            self._last_lane = self._waiting[0].lane
             _take(own, self._waiting.popleft())
 
     def _keep_newest(self, count: int) -> None:
-        """So many of each lane. Lasting damage shows in those."""
+        """So many of each lane, as lasting damage shows in those. The lanes then take turns."""
         lanes = defaultdict[tuple[bool, bool], list[_SavedVerdict]](list)
         for each in sorted(self._waiting, key=lambda each: each.age):
             lanes[each.lane].append(each)
-        self._waiting = deque(sorted(each for lane in lanes.values() for each in lane[-count:]))
+        kept = (each for lane in lanes.values() for each in enumerate(lane[-count:]))
+        turns = sorted((place, each.lane == self._last_lane, each) for place, each in kept)
+        self._waiting = deque(each for *_, each in turns)
         self._left += ((each.is_round, each.number) for lane in lanes.values() for each in lane[:-count])
 
     def _judge_left_over(self, own: Forecast) -> None:
