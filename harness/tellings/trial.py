@@ -66,7 +66,10 @@ def may_differ(figure, row, telling, served, wanted):
             return None not in (true, shown) and shown > true
         if figure in ("medians", "gaps") and "small_spool" in ways:  # A block's first readings may be gone.
             return row[:2] in {each[:2] for each in served["gaps"]}
-    return figure == "rises" and bool(ways & RESTORES.keys()) and row not in wanted[figure]
+    if figure == "rises" and ways & RESTORES.keys():  # Each rises once more. A limit's names all its sensors.
+        extras = [each for each in served[figure] - wanted[figure] if each[:2] == row[:2]]
+        return row in extras and (len(extras) == 1 or row[0] == "limit")
+    return False
 
 
 def _differences(telling, when, served, wanted):

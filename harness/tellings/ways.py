@@ -123,6 +123,8 @@ class Script:
             self.first_timely = opening.stop + CATCH_UP_ROUNDS
         elif way == "backlog":
             self.feed_down = {*self._spell(dice, 12, 40, 300), *(opening if dice.random() < 0.5 else ())}
+            if dice.random() < 0.5:  # Otherwise it has only lacked the stations.
+                happenings[max(self.feed_down) + 1].append("restart_feed")
         elif way == "dying_mesh":
             self.mesh_rounds = range(truth.first, opening.stop)
         elif way == "dead_mesh":
