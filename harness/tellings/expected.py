@@ -37,6 +37,7 @@ class Expected:
         return {
             "alarms": {(each.kind, each.sensor) for each in active},
             "alarms' times": {each[:3] for each in active if each.kind != "limit"},
+            "alarms that are over": {x[:2] for x in active if x.kind != "drift" and x.reset == chapter.stop},
             "pages": {_subject(each) for each in active if each.due >= chapter.start or is_restored},
             "absences": set(self._absent(chapter)),
         }

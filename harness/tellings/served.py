@@ -42,6 +42,12 @@ class Served:
     def at_visit(self):
         rises = [each[1:] for each in self._rises() - self._paged]
         active = [each for each in self._results.alarms() if each.kind in ABOUT_READINGS and not each.cleared]
+        over = {
+            (each.kind, sensor, each.back)
+            for each in active
+            if each.resettable and each.kind != "drift"
+            for sensor in self._own(each.sensors.names)
+        }
         return {
             "alarms": _once(
                 (each.kind, sensor) for each in active for sensor in self._own(each.sensors.names)
@@ -52,6 +58,8 @@ class Served:
                 if each.kind != "limit"
                 for sensor in self._own(each.sensors.names)
             },
+            "alarms that are over": {each[:2] for each in over},
+            "answers on what is back": over,
             "pages": {
                 subject
                 for kind, names, *_ in rises

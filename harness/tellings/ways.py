@@ -73,7 +73,8 @@ class Script:
             self._draw(way, dice_for(truth.seed, way))
         dice = dice_for(truth.seed, "steps")
         steps = {*(x for x in range(truth.first, truth.rounds) if dice.random() < STEP_SHARE)}
-        steps |= {x - 1 for x in truth.visits} | {x + 1 for x in self.feed_down} | self._steps
+        steps |= {visit - before for visit in truth.visits for before in (1, CATCH_UP_ROUNDS)}
+        steps |= {x + 1 for x in self.feed_down} | self._steps
         self.feed_steps = steps - self.feed_down
         """The rounds in which the feed takes what has come. In the sound weeks it does so each morning."""
         self.deliveries = defaultdict(list)
