@@ -20,7 +20,6 @@ SMALL = {
     "feed.rounds.STEP_CELLS": 200,
     "history.index.CHECKPOINT_ROUNDS": 17,
     "history.index._NOTES_AT_ONCE": 5,
-    "history.old_alarms.FILE_EVENTS": 4,
     "medians.book._CHUNK_CELLS": 50,
     "protocol.medians.MOST_ROWS": 15,
     "report.facts.OUTLINED_ROUNDS": 20,
