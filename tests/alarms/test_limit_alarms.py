@@ -220,6 +220,16 @@ def test_an_alarm_whose_limits_are_taken_out_can_be_reset_at_once_and_says_why(b
     assert bridge.events[-1].alarm.reason.startswith("its channel has no limits now")
 
 
+def test_a_renamed_channel_keeps_its_one_alarm(bridge):
+    bridge.play({5: 200}, 3)
+    bridge.play({}, 20)
+    bridge.log.edit(
+        toml={"cables": "ropes"}, sensors=lambda rows: [row | {"channel": "ropes"} for row in rows]
+    )
+    assert bridge.play({6: 200}, 3) == [("raised", "limit-2", [5, 6])]
+    assert bridge.events[-1].rise.excursion.channel == "ropes"
+
+
 def test_events_have_all_the_alarms_sensors_and_its_settings_though_the_channel_is_renamed(bridge, tmp_path):
     with served(bridge.site, tmp_path) as cluster:
         for round, values in enumerate([{5: 2000}, *[{6: 200}] * 3, *[{}] * 20]):

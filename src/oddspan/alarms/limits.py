@@ -70,7 +70,7 @@ class Incident(Struct, array_like=True):
     held: Counts = field(default_factory=dict)
     """`beyond`, by limit. Earlier releases also kept those that were back, with their rounds since."""
     revision: int = 0
-    """The latest under which sensors joined. A later one may lack the channel."""
+    """The latest under which sensors joined. Another may know the channel by another name."""
     furthest: Shown | None = None
     """Of those that are `beyond`."""
 
@@ -85,8 +85,17 @@ class Incident(Struct, array_like=True):
         held = {limit: union([(a, b) for a, b, back in own if not back]) for limit, own in self.held.items()}
         return _merged({limit: common(own, named) for limit, own in held.items()})
 
+    def is_of(self, channel: str, site: Site) -> bool:
+        """Where no channel has its own one's name, it goes by its sensors."""
+        if any(each.name == self.channel for each in site.channels):
+            return channel == self.channel
+        own = _by_channel(common(self.sensors, site.measuring), site)
+        return [site.channels[index].name for index, _ in own] == [channel]
+
     def join(self, due: Due, site: Site) -> None:
-        self.waiting, self.revision = _merged(self.waiting, due.sensors), max(self.revision, due.revision)
+        self.waiting = _merged(self.waiting, due.sensors)
+        if due.revision >= self.revision:
+            self.channel, self.revision = due.channel, due.revision
         sensors = union(*due.sensors.values())
         own = (each for each in due.values if is_among(each[0], sensors))
         self.to_show = gravest([next(own, None), self.to_show], site)
@@ -296,7 +305,7 @@ class LimitAlarms(Struct, omit_defaults=True):
     def _admit(self, due: Due, new: AlarmId, site: Site, heed: OperatorState, news: LatchNews) -> Ranges:
         """A sensor stays with an alarm that has it, or joins the last. Returns those that will raise one."""
         told = list[Ranges]()
-        own = (each for each in reversed(self.incidents.values()) if each.channel == due.channel)
+        own = (each for each in reversed(self.incidents.values()) if each.is_of(due.channel, site))
         unshelved, left = [each for each in own if each.alarm.tag not in heed.shelved], due.sensors
         for incident in unshelved:
             others = _less(left, _with_narrower(incident.named))
