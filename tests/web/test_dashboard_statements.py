@@ -78,6 +78,9 @@ def test_a_limit_alarm_is_shown_by_the_sensors_that_are_beyond_now(tmp_path, vis
         page = visit(f"{cluster.urls[0]}/#sensor=S39")
         row = alarms(page, "new").filter(has_text="S39 beyond a limit of cables")
         expect(row).to_contain_text(re.compile("Now 1 sensor above high .*furthest S39.*9 others are back"))
+        expect(row).to_contain_text(
+            re.compile("Raised again .* by S39. In all so far: 10 sensors above high")
+        )
         expect(page.locator("#why")).to_contain_text("It also read 300, beyond the limit high = 100")
         expect(page.locator("#history")).to_contain_text(
             re.compile("in round 2 .*for this sensor in round 22")

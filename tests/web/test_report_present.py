@@ -56,6 +56,13 @@ def test_a_limit_alarm_counts_and_ranks_by_those_that_are_still_beyond(tmp_path,
     assert f"The gravest is {gravest}" in text and "1 sensor of strain beyond a limit S0 at x 0," in text
 
 
+def test_a_limit_alarms_first_rise_names_its_own_sensors_if_another_is_beyond_now(tmp_path):
+    readings = np.zeros((60, 20))
+    readings[5:9, :2] = readings[50:, 15] = 120
+    text = words(backtested(tmp_path, readings, {"strain": {"high": 100}}))
+    assert re.search(r"1 sensor of strain beyond a limit S15 .*? for S0 ?, S1 Still active", text)
+
+
 @pytest.mark.parametrize("query", [QUERY, {}], ids=["with a threshold", "with limits alone"])
 def test_a_gauge_that_has_just_passed_its_limit_is_not_graver_than_members_far_beyond_theirs(tmp_path, query):
     readings = np.zeros((60, 40))

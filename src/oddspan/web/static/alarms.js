@@ -89,6 +89,7 @@ function aboutLimit(alarm, { newest, roster }) {
   const settings = newest?.channels[channel]?.settings ?? alarm.settings;
   const again = alarm.fed ? secondsBetween(alarm.raised, beyond.time) > 0 : beyond.round > alarm.raised_round;
   const latest = alarm.cleared === null && aboutSample("Latest", alarm, newest);
+  const by = beyond.newest && ` by ${beyond.newest.sensor}`;
   return [
     h("strong", null, alarmTitle(alarm)),
     still && `Now ${limitWords({ beyond: { sensors: now.limits, furthest: now.furthest }, settings })}. It can be reset once all have been back for a while.`,
@@ -98,7 +99,7 @@ function aboutLimit(alarm, { newest, roster }) {
       ago(alarm.raised_round, alarm.raised, newest, id),
       still && others(alarm, roster),
     ],
-    [again && [h("strong", null, "Raised again"), " ", ago(beyond.round, beyond.time, newest, id), ": "], limitWords(alarm)],
+    [again && [h("strong", null, "Raised again"), " ", ago(beyond.round, beyond.time, newest, id), by, ". In all so far: "], limitWords(alarm)],
     latest && beyond.furthest && [`${beyond.furthest.sensor}: `, latest],
     alarm.cleared !== null && ["Cleared ", ago(alarm.cleared_round, alarm.cleared, newest, id)],
   ];
@@ -207,7 +208,7 @@ function unsavedGroup({ roster, unsaved, changed }) {
       "li",
       null,
       symbol(shelved ? "shelved" : "new"),
-      h("div", null, lines(change, title, [raised, change.beyond && limitWords(change), `Pending ${change.fed ? "fed round" : `round ${round}`}, ${moment(time)}`])),
+      h("div", null, lines(change, title, [raised, change.beyond && `${change.escalated ? "In all so far: " : ""}${limitWords(change)}`, `Pending ${change.fed ? "fed round" : `round ${round}`}, ${moment(time)}`])),
     );
   };
   const [shown, turner] = pages("unsaved alarms", worstFirst(unsaved.toReversed()), changed);

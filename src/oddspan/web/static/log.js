@@ -44,7 +44,7 @@ function happened(event) {
     event.escalated ? "Raised again" : "Raised",
     event.shelved && " while shelved",
     event.reading && ` at ${outlierWords(event)}`,
-    event.beyond && ` with ${limitWords(event)}`,
+    event.beyond && ` with${event.escalated ? ", in all so far," : ""} ${limitWords(event)}`,
     " ",
     severityTag(event),
     doubtTag(event),
