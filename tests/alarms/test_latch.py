@@ -11,7 +11,7 @@ from msgspec import structs
 import oddspan
 from harness.damaged_sites import DamagedSite, HarshSite, NearSite, StraySite, UnseenSite, WideSite
 from harness.hangers import DECK, HANGERS, SLACK, Played, acknowledge_all, bridge, during, new_zeros
-from harness.known import known_issue, symptom
+from harness.known import cases, known_issue, symptom
 from harness.revised_sites import RevisedSite
 from harness.sites import with_cells, write_site
 from harness.web.fake import Log, decide, decide_exactly
@@ -526,7 +526,9 @@ def test_an_acknowledgement_from_before_others_failed_alike_is_refused(tmp_path)
 
 
 @pytest.mark.parametrize("cause", ["a repair", "a repair before a load", "the twins' return"])
-def test_an_acknowledged_alarm_does_not_rise_when_something_else_ends_its_listing(tmp_path, cause):
+def test_an_acknowledged_alarm_of_a_pinned_sensor_does_not_rise_when_something_else_ends_its_listing(
+    tmp_path, cause
+):
     rows, more = slack(), {"pins": [SLACK]}
     rows[20:, SLACK] = 6050
     if cause == "a repair before a load":
@@ -561,3 +563,83 @@ def test_the_acknowledged_flood_of_a_far_too_low_threshold_pages_nobody_once_tha
     played = Played(tmp_path, bridge(40), edits=edits, seen=[15])
     assert len(played.active) > 40
     assert {round for round, _ in played.changes("raised")} == {7}
+
+
+UNSURE = known_issue("without a saved value from before, nothing shows that a serious spell has ended well")
+CAUSES = "the twins' return", "a repair", "a repair under a load", "the others' zeros"
+
+
+@pytest.mark.parametrize("cause", cases(CAUSES, UNSURE, *CAUSES[1:]))
+def test_an_acknowledged_alarm_does_not_rise_when_something_else_ends_its_listing(tmp_path, cause):
+    rows, more = slack(), {}
+    if cause == "a repair":
+        rows[20:, SLACK] = 6050
+        rows[40:, :HANGERS] -= 2050
+    elif cause == "a repair under a load":
+        rows[20:, SLACK] = 6050
+        rows[20:, :HANGERS] -= 500
+    elif cause == "the twins' return":
+        rows, more = bridge(70), {"gone": during(5, 20, (0, SLACK), (SLACK + 1, HANGERS))}
+    else:
+        more = {"edits": {20: new_zeros(2050, OTHERS)}}
+    played = Played(tmp_path, rows, seen=[10], **more)
+    with symptom():
+        assert (played.changes("raised"), played.resettable) == ([(7, SLACK)], {SLACK: True})
+    assert "alike" not in played.active[SLACK].reason
+
+
+@known_issue("sound members that heat brings to an alarmed one give the verdicts of members that creep there")
+def test_heat_that_brings_sound_members_to_an_acknowledged_one_pages_nobody(tmp_path):
+    rows = bridge(300) + np.arange(300)[:, None]
+    rows[:, SLACK] = 6500
+    rises = Played(tmp_path, rows, seen=[10]).changes("raised")
+    assert rises[0] == (2, SLACK)
+    with symptom():
+        assert rises[1:] == []
+
+
+@UNSURE
+def test_zeros_that_bring_others_nearer_do_not_make_a_later_repair_page(tmp_path):
+    rows = slack()
+    rows[40:, SLACK] = 4300
+    played = Played(tmp_path, rows, seen=[10], edits={20: new_zeros(1750, OTHERS)})
+    with symptom():
+        assert (played.changes("raised"), played.resettable) == ([(7, SLACK)], {SLACK: True})
+
+
+@UNSURE
+def test_twins_whose_gauges_read_again_have_not_failed_alike(tmp_path):
+    site, panel = small_site(tmp_path), Panel()
+    for number in range(20):
+        made_up = (
+            {"outliers": [4], "no_reading": [(6, 20)]} if number < 5 else {"values": [Value(4, 4026, 1)]}
+        )
+        panel.take_round(decide(site, number, **made_up), site)
+        acknowledge_all(panel)
+    with symptom():
+        assert panel.alarms["outlier-4-2"].escalation is None
+
+
+@UNSURE
+def test_twins_whose_zeros_are_corrected_by_radio_have_not_failed_alike(tmp_path):
+    log, panel = Log(small_site(tmp_path)), Panel()
+    rounds = [{"outliers": [4]}] * 5 + [{"outliers": [4], "unreached": [(6, 9)]}]
+    for number, made_up in enumerate(rounds + [{"values": [Value(4, 4026, 1)]}] * 15):
+        if number == 5:
+            log.edit(sensors=with_cells("zero", S6="1", S7="1", S8="1"))
+        panel.take_round(
+            structs.replace(decide(log.site, number, **made_up), revision=log.site.revision), log.site
+        )
+        acknowledge_all(panel)
+    with symptom():
+        assert panel.alarms["outlier-4-2"].escalation is None
+
+
+@known_issue("a reading with k others near it is no outlier, and it ends no listing")
+def test_on_a_mesh_a_member_that_fails_to_where_a_failed_crowd_reads_raises_an_alarm(tmp_path):
+    rows = slack()
+    rows[20:, FIVE] = rows[45:, 20] = 4000
+    rises = Played(tmp_path, rows, seen=[10, 40]).changes("raised")
+    assert rises[:2] == [(7, SLACK), (29, SLACK)]
+    with symptom():
+        assert rises[2:]

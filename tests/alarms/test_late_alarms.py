@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from harness.hangers import acknowledge_all
+from harness.known import cases, known_issue, symptom
 from harness.late_alarms import LateAlarms
 from harness.web.alarms import post
 from harness.web.fake import START, decide, served
@@ -420,3 +421,36 @@ def test_the_check_of_late_records_finds_growth_that_no_rise_showed(tmp_path):
     for rise in (each for each in played.watch.rises("outlier", 6) if each[1].rise.reading.value == -1850):
         played.watch.events.remove(rise)
     assert any(each.startswith("S6 grew to -1850") for each in played.breaches())
+
+
+UNSAVED = known_issue("a feed that saves no values has no peers to stand in for a late logger")
+UNMOVED = (8, 4026, []), (99, 4026, [16])
+
+
+@pytest.mark.parametrize(("lag", "value", "raised"), cases([*UNMOVED, (8, 3000, [6])], UNSAVED, *UNMOVED))
+def test_an_uncertain_listing_of_a_sensor_that_has_not_moved_awaits_a_feeds_late_records(
+    cluster, lag, value, raised
+):
+    cluster.save(values=[Value(4, value, 1)])
+    for tick in range(4, 40):
+        lacking = decide(cluster.site, tick, [4], unreached=[(10, 40)], certain=False)
+        cluster.save(replace(lacking, reason=LACKS_RECORDS))
+        save_late(cluster, [tick - lag] * (tick - lag >= 4), 0)
+    events = answered(f"{cluster.urls[0]}/api/events", sensor="S4")
+    with symptom():
+        assert [each["round"] for each in events if each["change"] == "raised"] == raised
+
+
+@pytest.mark.parametrize(
+    ("spikes", "alarmed"), cases([([20], False), ([20, 21, 22], True)], UNSAVED, ([20], False))
+)
+def test_behind_a_late_logger_only_enough_certain_listings_raise_an_alarm(tmp_path, spikes, alarmed):
+    site, panel = small_site(tmp_path), Panel()
+    panel.take_round(decide(site, 0, values=[Value(4, 4026, 1)]), site)
+    for tick in range(1, 40):
+        lacking = decide(site, tick, [4], unreached=[(10, 40)], certain=False)
+        panel.take_round(replace(lacking, reason=LACKS_RECORDS), site)
+        if tick > 6:
+            panel.take_late(decide(site, tick - 6, [4] * (tick - 6 in spikes)), site, panel.alarms.get)
+    with symptom():
+        assert bool(panel.alarms) == alarmed

@@ -4,6 +4,7 @@ import msgspec
 import pytest
 
 from harness.alarm_rules import play
+from harness.known import known_issue, symptom
 from harness.web.fake import Log, decide
 from harness.web.helpers import bridge, small_site
 from oddspan.alarms.notes import decode_note
@@ -206,3 +207,12 @@ def test_a_gauge_that_flickers_for_days_keeps_a_short_track_and_its_count(site):
     steps = [tracker.take(decide(site, number, **made_up), site) for number, made_up in enumerate(rounds)]
     assert [number for number, step in enumerate(steps) if step.raised] == [len(rounds) - 1]
     assert len(msgspec.msgpack.encode(tracker)) < 2000
+
+
+@known_issue("any move of the value beyond its deadband is news, also one by heat or towards the others")
+def test_temperature_a_spike_and_a_recovery_raise_nothing_again(site):
+    warming = [hanger(5000 + 8 * number, 160) for number in range(500)]
+    spike = [hanger(5000, 160)] * 5 + [hanger(4000, 1160)] * 2 + [hanger(5000, 160)] * 5
+    healing = [hanger(4000 + 5 * number, 1160 - 5 * number) for number in range(200)]
+    with symptom():
+        assert [list(severities(site, rounds)) for rounds in (warming, spike, healing)] == [[2]] * 3
