@@ -45,6 +45,7 @@ class Weathered:
         """Yields each round's events."""
         self.steps, self.panel = np.rint((self.sound + self.damage) / STEP), Panel()
         self.log, threshold, lists = self._log(folder), self.thresholds[0], deque([(), ()])
+        self.revisions = []
         for number, row in enumerate(self.steps):
             if (new := self.thresholds.get(number, threshold)) != threshold:
                 self.log.edit(toml={f"threshold = {threshold}\n": f"threshold = {new}\n"})
@@ -55,6 +56,8 @@ class Weathered:
             if not self.is_fed:
                 bounded = encode_values(each._replace(distance=None) for each in decode_values(made.values))
                 made = structs.replace(made, decided_slot=940, values=bounded)
+            self.log.save(made)
+            self.revisions.append(site.revision)
             yield self.panel.take_round(made, site)
             if not self.is_fed:
                 is_sent = not number % WATCH_ROUNDS

@@ -37,3 +37,49 @@ for histories in round 2. That answer is safe, and an operator can fetch the his
 
 A later trial as an operator met the same case. All five damaged sensors were `unknown`, so one button chose the broken with the mended. Outliers of severity 1 may now spend only half of the budget,
 and the test's hangers fail within that hour again. A larger budget would have cost the batteries more, and a share for each round does not stop false alarms that trickle in.
+
+## The second rule
+
+All of the above was checked on made-up values that had no weather. Under the built-in bridge's own, [it ended broken hangers' alarms](bugs/bulk-reset-ended-broken-hangers.md).
+Its hangers move by 6 microstrain a kelvin, each within 20% of that, so a day moves them by about four thresholds. A lorry adds 5.
+
+### What a model showed
+
+A throwaway model played 1,600 seeds, with an operator who gives `--all --unknown`.
+
+| rule | ended, of 1,136 damaged by a threshold | ended, of 600 under a far threshold | left, of 20,902 sound in floods |
+|---|---|---|---|
+| The first rule | 496 | 320 | 6,919 |
+| The offset from three neighbours, within a threshold | 207 | 600 | 93 |
+| Nine witnesses, medians of nine, 0.4 d, and the archive's block in the most similar weather | 0 | 0 | 187 |
+| The same with the three nearest as witnesses | 25 | 0 | 206 |
+| The same with one value | 0 | 0 | 662 |
+| The same with a whole d | 32 | 0 | 71 |
+| The same without the archive | 49, none by `--all` | 0 | 361 |
+| The same with today's threshold always | 0 | 284 | 128 |
+
+### What was built
+
+[The manual](../docs/alarms.md#resetting) has the rule. The tracker keeps what it needs, so that rounds, late verdicts and a feed beside a mesh all go one way.
+Reading it from the log at each request would have needed a second reader for the last two. It differs from the model's best in these ways:
+
+- **It does not read the archive.** A mesh's medians are a day late, and the list of alarms would wait for another thread. Without them, the first version left 30 of 471 sound raw gauges in floods, as each has its own slope.
+  So a move that came gradually, and is within 20% of the channel's, is `unknown`. Then 1 of 2,596 was left. A step in any nine readings, or across a gap in the watching, gets no such excuse.
+- **Learning each gauge's slope lost on paper.** Over six steps of the weather its error would be as large as the slopes' spread.
+- **`back` also needs heat to be unable to hide a move of d.** One gauge in 320 seeds stepped by 24, and a warming of 77 then took 17 of that back.
+- **After a flood, the tolerance widens only to eight times the witnesses' scatter.** By the count alone, ten damaged sensors under a threshold that is raised 150-fold were a flood. An existing test showed that.
+- **A flood is noted at its revision, and stays one.** Otherwise `--all` would leave under ten, and turn the rest `not back`.
+- **With baselines, the witnesses' median is taken off too,** as traffic moves it between day and night. An offset of up to 0.7 d that has not changed is `unknown`, since baselines err.
+  A channel whose witnesses lie 0.4 d off is judged as a raw one.
+- **A feed keeps a running mean of each calm sensor,** less the shift. Nine past values of 6,000 sensors would have been 0.4 MB in each checkpoint.
+
+Two wrong guesses showed in old tests. A sensor that moved just after its rise had that move taken into its first nine values, so only those near the first count.
+And a sensor's own first listings passed for its values from before.
+
+### What it costs
+
+- A mesh watches nine more sensors in each channel that has an outlier's alarm.
+- A round takes about 0.6 ms more with 60 standing outliers, by `python -m benchmarks.alarm_speed` on an overloaded machine. The checkpoint of 225 fed gauges with 49 alarms grew from 117 to 161 KB.
+- A flood without baselines is `unknown`, where an unmoved sensor was `back`. So is an alarm that rose under 0.5.0, unless it has a baseline.
+- A repaired sensor that has no value from before is `not back`, where it was `unknown`, as a further failure reads the same.
+- An alarm needs nine values, so the turns of a large flood on a mesh take about three times as long.

@@ -7,9 +7,11 @@ import pytest
 from msgspec.structs import replace
 
 from harness.processes import oddspan
-from harness.sites import random_site
+from harness.sites import random_site, with_cells
+from harness.weathered_resets import KINDS, outcomes
 from harness.web.fake import as_watched, decide_exactly, served
 from harness.web.helpers import eventually, http, small_site
+from oddspan.alarms.moves import Moves
 from oddspan.log.values import Value
 
 D, ROUNDS, REVISED = 20, 260, 230
@@ -64,17 +66,23 @@ def test_no_damage_is_called_back_and_no_sound_sensor_is_called_damaged(tmp_path
     assert len(alarms) == len(fates)
     for group, fate in enumerate(fates):
         said, truth = alarms[f"S{3 * group}"]["back"], "back" if fate in SOUND else "not back"
-        is_told = fate in ("apart from the start", "moves later") or (3 * group in known and fate != "creeps")
-        assert said in ([truth] if is_told else [truth, "unknown"]), (fate, group)
+        is_told = fate == "moves later" or (3 * group in known and fate != "creeps")
+        allowed = ["unknown"] if fate == "apart from the start" else [truth] + ["unknown"] * (not is_told)
+        # Without a value from before, a repair reads like a further failure.
+        is_open = (
+            fate == "mended" and not is_told and "or by a repair" in alarms[f"S{3 * group}"]["back_reason"]
+        )
+        assert said in allowed or is_open, (fate, group)
 
 
 @pytest.fixture
 def three(tmp_path):
-    """S4 is back, S5 is not, and S6 has no value from before."""
+    """S4 is back, S5 is not, and S6 has no value from before, but a new zero."""
     with served(small_site(tmp_path), tmp_path) as cluster:
         cluster.save(values=[Value(4, 3000, 1), Value(5, 3000, 1)])
         cluster.save(outliers=dict.fromkeys((4, 5, 6), (4000, 100)), times=3)
-        cluster.save(values=[Value(4, 3002, 1), Value(5, 4001, 1), Value(6, 4001, 1)], times=10)
+        cluster.edit(sensors=with_cells("zero", S6="-100"))
+        cluster.save(values=[Value(4, 3002, 1), Value(5, 4001, 1), Value(6, 5001, 1)], times=10)
         assert len(resettable(cluster)) == 3
         yield cluster
 
@@ -102,10 +110,81 @@ def test_resetting_all_leaves_what_is_not_known_to_be_back(three):
 
 def test_a_value_that_is_older_than_the_last_listing_is_not_called_back(tmp_path):
     with served(small_site(tmp_path), tmp_path) as cluster:
-        cluster.save(outliers=[4], times=3)
-        cluster.save(times=10)
-        assert resettable(cluster)["S4"]["back"] == "unknown"
-        cluster.save(values=[Value(4, 4027, 1)])
-        assert resettable(cluster)["S4"]["back_reason"] == "it has not moved"
         cluster.save(values=[Value(4, 3000, 1)])
-        assert "only since it rose" in resettable(cluster)["S4"]["back_reason"]
+        cluster.save(outliers=[4], times=3)
+        cluster.save(values=[Value(4, 3000, 1)], times=9)
+        cluster.save(outliers=[4])
+        cluster.save(times=10)
+        assert resettable(cluster)["S4"]["back"] == "not back"
+        cluster.save(values=[Value(4, 3000, 1)])
+        assert resettable(cluster)["S4"]["back"] == "unknown"
+        cluster.save(values=[Value(4, 3000, 1)], times=8)
+        assert resettable(cluster)["S4"]["back"] == "back"
+
+
+@pytest.mark.parametrize("latest", [4027, 3000], ids=["it stands", "it has moved"])
+def test_a_sensor_that_lay_apart_from_the_start_is_not_back(tmp_path, latest):
+    with served(small_site(tmp_path), tmp_path) as cluster:
+        cluster.save(outliers=[4], times=3)
+        cluster.save(values=[Value(4, latest, 1)], times=10)
+        assert resettable(cluster)["S4"]["back"] == "not back"
+
+
+def test_a_sensor_that_only_lacked_its_twins_is_back(tmp_path):
+    with served(small_site(tmp_path), tmp_path) as cluster:
+        cluster.save(values=[Value(4, 4026, 1)])
+        cluster.save(outliers=[4], unreached=[(6, 20)], certain=False, times=3)
+        cluster.save(values=[Value(4, 4027, 1)], times=10)
+        assert resettable(cluster)["S4"]["back"] == "back"
+
+
+@pytest.mark.parametrize(("is_witnessed", "said"), [(True, "back"), (False, "unknown")])
+def test_hours_later_only_witnesses_can_show_that_a_value_is_back(tmp_path, is_witnessed, said):
+    with served(small_site(tmp_path), tmp_path) as cluster:
+        others = [Value(each, 2000, 1) for each in range(6, 40, 2) if is_witnessed]
+        cluster.save(values=[Value(4, 3000, 1)])
+        cluster.save(outliers=[4], values=others, times=200)
+        cluster.save(values=[Value(4, 3001, 1), *others], times=10)
+        assert resettable(cluster)["S4"]["back"] == said
+
+
+def test_alarms_of_a_release_that_kept_no_moves_are_never_called_back_without_a_baseline(
+    tmp_path, monkeypatch
+):
+    with served(small_site(tmp_path), tmp_path) as cluster:
+        with monkeypatch.context() as earlier:
+            earlier.setattr(Moves, "take", lambda *_: None)
+            cluster.save(values=[Value(4, 3000, 1), Value(6, 3000, 1)])
+            cluster.save(outliers=[4, 6], times=3)
+            cluster.save(values=(later := [Value(4, 3001, 1), Value(6, 4026, 1)]), times=10)
+            first = resettable(cluster)
+        cluster.save(values=later, times=10)
+        for alarms in first, resettable(cluster):
+            assert (alarms["S4"]["back"], alarms["S6"]["back"]) == ("unknown", "not back")
+
+
+def test_the_command_lists_a_flood_by_how_far_each_has_moved(tmp_path):
+    moves = dict.fromkeys(range(0, 24, 2), 0) | {8: 70, 14: -300, 20: 5}
+    with served(small_site(tmp_path), tmp_path) as cluster:
+        cluster.save(outliers=[*moves], times=12)
+        cluster.edit(toml={"threshold = 4.0": "threshold = 400"})
+        cluster.save(values=[Value(sensor, 4026 + move, 1) for sensor, move in moves.items()], times=10)
+        listed = re.findall(r"^(S\d+):.*off by (\S+)", left_after(cluster)[0].stdout, re.MULTILINE)
+    assert listed[:3] == [("S14", "-30"), ("S8", "+7"), ("S20", "+0.5")]
+
+
+def test_a_gauge_that_heat_moves_less_than_its_channel_is_not_back_for_that(tmp_path):
+    """It steps by 1.2 d, and the day's warming then takes most of that back."""
+    found = [each for each in outcomes(tmp_path, 274) if each.damage == 25]
+    assert [each.back for each in found] == ["unknown"]
+
+
+@pytest.mark.parametrize("seed", range(32))
+def test_under_the_bridges_weather_a_bulk_reset_ends_no_damage_and_nearly_all_of_a_flood(tmp_path, seed):
+    """Each story, with and without baselines, on a mesh and behind a feed."""
+    found = outcomes(tmp_path, seed, longest_h=4)
+    marks = {kind: [each.back for each in found if each.kind == kind] for kind in KINDS}
+    assert {*marks["damaged"], *marks["under a far threshold"]} <= {"not back"}
+    assert "back" not in marks["damaged before it rose in a flood"]
+    assert marks["repaired"].count("back") >= len(marks["repaired"]) - 1
+    assert marks["sound, in a flood"].count("not back") <= 0.02 * len(marks["sound, in a flood"])

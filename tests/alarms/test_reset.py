@@ -150,12 +150,13 @@ def test_the_command_shows_the_values_and_resets_only_what_is_named_and_confirme
     cluster.save(outliers=[8], values=[Value(4, 3000, 1)], times=10)
     shown, active = command()
     assert "raised at 402.6 (2027-03-02T08:31:00Z); latest 300 (" in shown.output
-    assert "S4: before 402.6 (2027-03-02T08:30:00Z)" in shown.output
+    assert "S4: before not saved" in shown.output
     assert active == command("S4", answer="n")[1] == ["S2", "S4", "S6", "S8"]
     refused, still = command("S4", "S8", "--yes")
     assert ("no alarm of S8 can be reset" in str(refused.exception), still) == (True, active)
     assert command("S4", answer="y")[1] == ["S2", "S6", "S8"]
-    assert command("--all", "--unknown", "--yes")[1] == ["S8"]
+    assert command("--all", "--unknown", "--yes")[1] == ["S2", "S6", "S8"]
+    assert command("S2", "S6", "--yes")[1] == ["S8"]
 
 
 def test_a_reset_is_confirmed_though_its_events_take_longer_than_a_question_waits(cluster, monkeypatch):

@@ -131,6 +131,14 @@ def test_a_report_between_a_drift_alarms_date_and_its_check_has_it_as_active(tmp
     assert "2 sensors drifting" in text and "There was no alarm" not in text
 
 
+def test_a_shared_alarm_is_reset_by_naming_all_its_sensors_and_fewer_are_told_its_id(cluster):
+    (alarm,) = listed(cluster)
+    refused = command("reset", cluster.urls[0], "S4", "--yes")
+    assert (refused.returncode, f"the alarm {alarm['id']} of S4 has 2 sensors" in refused.stderr) == (2, True)
+    assert "Reset 1 of 1" in command("reset", cluster.urls[0], "S4", "S2", "--yes").stdout
+    assert listed(cluster) == []
+
+
 def test_resetting_all_unknown_alarms_leaves_a_drift_alarm_active(cluster):
     command("reset", cluster.urls[0], "--all", "--unknown", "--yes")
     assert len(listed(cluster)) == 1

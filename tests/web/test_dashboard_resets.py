@@ -46,7 +46,7 @@ def test_the_review_sets_the_mended_beside_the_hidden_and_resets_only_those_chos
     mend_one_of_two(cluster)
     page = visit(cluster.urls[0])
     rows = [
-        r"S6Unknown. No value shows where it lay before.not saved500.0.*500.1.*\+0.1",
+        r"S6It lay apart, and no value shows that it has left there.not saved500.0.*500.1.*\+0.1",
         r"S4It is back at its value from before.300.0.*08:30:00400.0.*08:31:30300.2.*08:36:30\u221299.8",
     ]
     expect(review(page)).to_have_text([*map(re.compile, rows)])
@@ -100,6 +100,7 @@ def test_a_new_zero_is_shown_and_is_no_move(cluster, visit):
 def test_a_flood_is_reset_in_one_action_which_leaves_those_that_were_listed_meanwhile(tmp_path, visit):
     with served(small_site(tmp_path, 1500), tmp_path) as cluster:
         cluster.save(outliers=range(1500), times=3)
+        cluster.edit(toml={"threshold = 4.0": "threshold = 400", "threshold = 0.5": "threshold = 50"})
         cluster.save(outliers=[999], times=10)
         page = visit(cluster.urls[0])
         expect(alarms(page, "new").locator(".name").first).to_have_text("S999")
@@ -133,7 +134,11 @@ def test_a_limit_alarm_names_its_limit_and_furthest_sensor_and_can_be_reset(tmp_
 
 @pytest.mark.parametrize(
     ("before", "latest", "mark"),
-    [(True, 4001, "Its value has not come back"), (False, 4001, "Unknown"), (False, 9000, "Unknown")],
+    [
+        (True, 4001, "Its value has not come back"),
+        (False, 4001, "It lay apart"),
+        (False, 9000, "It has moved since it rose"),
+    ],
 )
 def test_a_marked_alarm_is_not_ticked_though_it_is_the_only_one(cluster, visit, before, latest, mark):
     cluster.save(values=[Value(4, 3000, 1)] if before else [], times=5)

@@ -38,14 +38,14 @@ def test_the_dialog_and_the_command_end_only_the_alarms_whose_values_are_back(pr
     raised = edit_site(site.folder, tmp_path / "raised", toml={"threshold = 8": "threshold = 60"})
     assert oddspan("revise", raised, "--to", url, "--yes").returncode == 0
     damaged = dict.fromkeys((FURTHER, MOVED), "not back")
-    until(lambda: backs() == dict.fromkeys((*APART, MENDED), "back") | damaged, 300)
+    until(lambda: backs() == dict.fromkeys(APART, "unknown") | {MENDED: "back"} | damaged, 300)
 
     assert oddspan("reset", url, f"S{MENDED}", "--yes").returncode == 0
     page = visit(url)
     page.get_by_role("button", name="Review and reset").click()
     page.fill("#note-operator", "day shift")
-    expect(page.locator("#note-review .not-back")).to_have_count(2)
-    page.get_by_role("button", name="Choose the 39 back").click()
+    expect(page.locator("#note-review .not-back")).to_have_count(41)
+    page.get_by_role("button", name="Choose the 39 unknown").click()
     page.click("#note-send")
     until(lambda: backs() == damaged)
     assert oddspan("reset", url, "--all", "--unknown", "--yes").returncode == 2

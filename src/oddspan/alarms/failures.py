@@ -15,15 +15,13 @@ from typing import Final, NamedTuple
 from msgspec import Struct, field
 
 from oddspan.alarms.chronology import Chronology
-from oddspan.alarms.marks import Course, ListedReading
+from oddspan.alarms.marks import DEADBAND, Course, ListedReading
 from oddspan.alarms.peers import SmallCrowds
 from oddspan.alarms.stretches import without
 from oddspan.log.decision import Ranges
 from oddspan.settings.schema import Channel
 from oddspan.site.model import Site
 
-DEADBAND: Final = 4
-"""In thresholds. With less, noise at the threshold raises alarms again and again."""
 SERIOUS: Final = 2
 """In thresholds. With less, sound gauges that traffic lists page twice, and deprive others of their peers."""
 _KEPT_BYTES: Final = 2**19

@@ -30,6 +30,8 @@ from oddspan.alarms.tracks import ABSENCES_TO_FORGET, RESTING_INSTANTS, SWEEP_IN
 from oddspan.log.decision import Ranges, count_of, ranges
 from oddspan.site.model import Site
 
+DEADBAND: Final = 4
+"""An outlier's, in thresholds. With less, noise at the threshold raises alarms again and again."""
 LONG: Final = 2**31
 """Stands for so many sound readings that nothing before them bears on what follows, under any delays."""
 KEPT_LISTINGS: Final = 256
@@ -68,6 +70,15 @@ class Terms(NamedTuple):
     def level(self, value: int) -> float:
         """In its unit, with its zero added back."""
         return value * self.resolution + self.zero
+
+    @property
+    def threshold(self) -> float:
+        """An outlier's, in its unit."""
+        return self.band / DEADBAND * self.resolution
+
+
+def outlier_terms(sensor: int, site: Site) -> Terms:
+    return Terms.of(sensor, site, DEADBAND * (site.channels[site.channel_of[sensor]].threshold_steps or 1))
 
 
 class ListedReading(Struct, array_like=True, gc=False):

@@ -16,12 +16,12 @@ from typing import Final, NamedTuple
 
 import numpy as np
 from msgspec import Struct, field
+from numpy.typing import NDArray
 
 from oddspan.alarms import peers
 from oddspan.alarms.chronology import Chronology, Placement
 from oddspan.alarms.events import AlarmId, Rise, StoredAlarm, StoredReading, StoredSample
 from oddspan.alarms.failures import (
-    DEADBAND,
     FOR_EVER,
     SERIOUS,
     Hindsight,
@@ -32,7 +32,8 @@ from oddspan.alarms.failures import (
 )
 from oddspan.alarms.latch import Condition, LatchNews, Observation, OperatorState
 from oddspan.alarms.letters import AwaitedUpdates
-from oddspan.alarms.marks import Changed, Course, Courses, ListedReading, News, Terms
+from oddspan.alarms.marks import DEADBAND, Changed, Course, Courses, ListedReading, News, outlier_terms
+from oddspan.alarms.moves import Evidence, Moves
 from oddspan.alarms.samples import (
     INSTANT,
     REVISION,
@@ -100,6 +101,8 @@ class OutlierEvidence(NamedTuple):
     among_failed: set[int]
     crowds: dict[int, peers.SmallCrowds]
     values: Table
+    is_whole: bool
+    """It has saved every value, as a feed does."""
     failed: dict[int, Ranges]
     """For a late one, as it was known until then."""
     latest: Site
@@ -114,6 +117,7 @@ class OutlierAlarms(Struct, omit_defaults=True):
     """A feed's latest values."""
     letters: AwaitedUpdates = field(default_factory=AwaitedUpdates)
     hindsight: Hindsight = field(default_factory=Hindsight)
+    moves: Moves = field(default_factory=Moves)
 
     def read(
         self, decision: Decision, site: Site, latest: Site, instant: int, round: int, late: Chronology | None
@@ -121,7 +125,7 @@ class OutlierAlarms(Struct, omit_defaults=True):
         """Call this before `take`. `round` is the last. A `late` verdict comes with what has gone before."""
         values = table_of(decision, site, instant, round, decision.time_ms if late or decision.fed else None)
         if not peers.has_every_value(decision, values.shape[1], site):
-            return OutlierEvidence(decision, set(), {}, values, {}, latest)
+            return OutlierEvidence(decision, set(), {}, values, False, {}, latest)
         if late:
             known = self._failures(
                 [*self.cases, *(each.sensor for each in self.hindsight.reset)], latest, late
@@ -131,7 +135,7 @@ class OutlierAlarms(Struct, omit_defaults=True):
             known, failed = {}, [sensor for sensor in self.cases if self._has_failed(sensor, site)]
         compared = peers.compared(decision, values, self.last.table, instant, failed, site, latest)
         self.last.put(values)
-        return OutlierEvidence(*compared, values, known, latest)
+        return OutlierEvidence(*compared, values, True, known, latest)
 
     def take(
         self,
@@ -159,8 +163,8 @@ class OutlierAlarms(Struct, omit_defaults=True):
         for sensor in listed.keys() & self.courses.of.keys():
             if (course := self.courses.of[sensor]).listings and site.revision not in course.terms:
                 is_alike = measures_alike(sensor, course.listings[-1].revision, site)
-                course.note_revised(listed[sensor], _terms(sensor, site), is_alike)
-        taken = self.courses.take(listed, ranges(unknown), at, rule, partial(_terms, site=site))
+                course.note_revised(listed[sensor], outlier_terms(sensor, site), is_alike)
+        taken = self.courses.take(listed, ranges(unknown), at, rule, partial(outlier_terms, site=site))
         for sensor in sorted(taken.listed & self.cases.keys()):
             if listed[sensor].certain and not (case := self.cases[sensor]).certain and not case.disproved:
                 case.certain = True
@@ -177,7 +181,11 @@ class OutlierAlarms(Struct, omit_defaults=True):
             if not (case.is_proved or case.disproved or self.courses.of[sensor].has_marks):
                 case.disproved = True
                 news.disproved.append(case.alarm)
-        self._note_values(verdict.values, listed, at, site)
+        is_calm = self._note_values(verdict.values, listed, at, site)
+        alarmed = {sensor: self.courses.of[sensor] for sensor in self.cases}
+        self.moves.take(
+            verdict.values, is_calm if verdict.is_whole else None, alarmed, news.rises, site, at.instant
+        )
         self._close_spells(decision, site, at, heed, news)
         alone = {s: each for s, each in listed.items() if s not in verdict.among_failed}
         judged = at.fresh(without(at.own.judged, ranges(unknown)), "judged") if self.cases else []
@@ -186,6 +194,8 @@ class OutlierAlarms(Struct, omit_defaults=True):
             news.findings[case.alarm] = self._observe(
                 case, alone.get(sensor), taken, judged, site, is_current
             )
+            if news.findings[case.alarm] is _PRESENT:
+                self.moves.note_listing(sensor)
         self.courses.shorten(taken.listed, self.cases, at, rule)
         return news
 
@@ -210,7 +220,7 @@ class OutlierAlarms(Struct, omit_defaults=True):
         case.certain, case.disproved = not alarm.uncertain, alarm.disproved
         case.is_proved = not alarm.disproved and (case.certain or alarm.escalation is not None)
         course = self.courses.of.setdefault(sensor, Course())
-        course.note_terms(rise.revision, _terms(sensor, then))
+        course.note_terms(rise.revision, outlier_terms(sensor, then))
         mark = ListedReading(instant, value, distance or 0, certain, rise.revision, rise.time_ms)
         case.size = max(DEADBAND * course.gravity(mark), 2 ** (alarm.severity - 1))
         if alarm.disproved:
@@ -239,6 +249,10 @@ class OutlierAlarms(Struct, omit_defaults=True):
             elif case.latest.round >= adopted.latest.round:
                 adopted.latest, adopted.read = case.latest, case.read
 
+    def evidence(self, sensor: int, latest: Site) -> Evidence:
+        site = under(latest, self.cases[sensor].latest.revision)
+        return self.moves.evidence(sensor, self.courses.of[sensor], site, latest)
+
     def rearm(self, alarm: AlarmId) -> None:
         """Its next listings are a new spell."""
         (course := self.courses.of[alarm.sensor]).end()
@@ -248,6 +262,7 @@ class OutlierAlarms(Struct, omit_defaults=True):
         self.hindsight.end(alarm.sensor, self.courses.of[alarm.sensor], instant, chronology)
         self.calm.put(column_of(alarm.sensor, instant, self.cases.pop(alarm.sensor).latest))
         self.courses.clear(alarm.sensor)
+        self.moves.traces.pop(alarm.sensor, None)
 
     def _page_news(
         self, rule: Delays, at: Placement, round: int, heed: OperatorState, news: LatchNews
@@ -313,8 +328,11 @@ class OutlierAlarms(Struct, omit_defaults=True):
             spell = [each for each in course.spells(off) if any(own.is_mark for own in each)][-1]
             marks = [each for each in spell if each.is_mark]
             serious = [each for each in marks if is_serious(each, course, _channel(sensor, site))]
-            if _release(sensor, site) or _lacked_twins(sensor, serious or marks, spell, site, at.chronology):
+            if _release(sensor, site):
                 is_astray = False
+            elif _lacked_twins(sensor, serious or marks, spell, site, at.chronology):
+                is_astray = False
+                self.moves.excuse(sensor, spell[0].instant)
             elif serious:
                 is_astray = not _is_near_before(case, spell[-1], site)
             elif case.read > course.listings[-1].instant:
@@ -369,7 +387,7 @@ class OutlierAlarms(Struct, omit_defaults=True):
                 for each in peers.apart_in(judged.crowds, _failed_at(instant, failed, then), then)
             }
             again = at.again(instant, ranges(listed))
-            found |= self.courses.take(listed, [], again, rule, partial(_terms, site=then)).listed
+            found |= self.courses.take(listed, [], again, rule, partial(outlier_terms, site=then)).listed
         return found
 
     def _observe(
@@ -395,9 +413,10 @@ class OutlierAlarms(Struct, omit_defaults=True):
 
     def _note_values(
         self, values: Table, listed: dict[int, ListedReading], at: Placement, site: Site
-    ) -> None:
+    ) -> NDArray[np.bool_]:
+        """Returns which of them are values from before."""
         if not values.size:
-            return
+            return np.zeros(0, bool)
         alarmed = ranges(self.cases)
         seconds = common(ranges(listed.keys() & self.cases.keys()), at.rivals) if at.rivals else []
         for sensor, own in samples_in(values, [*members(union(at.fresh(alarmed), seconds))]).items():
@@ -417,6 +436,7 @@ class OutlierAlarms(Struct, omit_defaults=True):
                 is_there & has_leapt & (revision == site.revision) & (at.instant - instant <= _LEAP_ROUNDS)
             )
         self.calm.put(values, is_calm)
+        return is_calm
 
 
 def _delays(site: Site) -> Delays:
@@ -425,10 +445,6 @@ def _delays(site: Site) -> Delays:
 
 def _channel(sensor: int, site: Site) -> Channel:
     return site.channels[int(site.channel_of[sensor])]
-
-
-def _terms(sensor: int, site: Site) -> Terms:
-    return Terms.of(sensor, site, DEADBAND * (_channel(sensor, site).threshold_steps or 1))
 
 
 def _failed_at(instant: int, failed: dict[int, Ranges], site: Site) -> list[int]:
@@ -455,9 +471,9 @@ def _is_near_before(case: OutlierCase, last: ListedReading, site: Site) -> bool:
     if case.before is None or case.read <= last.instant:
         return False
     sensor = case.alarm.sensor
-    then, now = (_terms(sensor, under(site, each.revision)) for each in (case.before, case.latest))
+    then, now = (outlier_terms(sensor, under(site, each.revision)) for each in (case.before, case.latest))
     gap = abs(now.level(case.latest.value) - then.level(case.before.value))
-    return now.is_like(then) and gap < SERIOUS * then.band / DEADBAND * then.resolution
+    return now.is_like(then) and gap < SERIOUS * then.threshold
 
 
 def _is_joined(case: OutlierCase, spell: list[ListedReading], distance: int | None, site: Site) -> bool:

@@ -172,15 +172,6 @@ class Tracker(Struct, omit_defaults=True):
         """Whether that is the id of one of its active alarms."""
         return name in self.latches or name in map(str, self._shared())
 
-    def read_since_listed(self) -> set[str]:
-        """The outliers' alarms with a value from an instant at which they were no longer listed."""
-        latched = ((case, self.latches[str(case.alarm)]) for case in self.outliers.cases.values())
-        return {
-            str(case.alarm)
-            for case, latch in latched
-            if latch.absent_rounds and case.read >= (latch.counted or 0)
-        }
-
     def resettable(self) -> list[str]:
         return [name for name, latch in self.latches.items() if latch.resettable]
 

@@ -79,7 +79,7 @@ class Samples(Struct, omit_defaults=True):
             self.data = bytearray(table[:, np.sort(newest)].tobytes())
 
 
-class _Scales(NamedTuple):
+class Scales(NamedTuple):
     """By sensor, under one revision."""
 
     zero: NDArray[np.float64]
@@ -89,9 +89,9 @@ class _Scales(NamedTuple):
 
 
 @lru_cache(16)
-def _scales(site: Site) -> _Scales:
+def scales_of(site: Site) -> Scales:
     sensors, units = np.arange(site.sensors), np.array([each.unit for each in site.channels])
-    return _Scales(
+    return Scales(
         site.zeros(sensors), site.resolutions(sensors), site.per_kelvin(sensors), units[site.channel_of]
     )
 
@@ -105,7 +105,7 @@ def steps_under(table: Table, site: Site, latest: Site) -> NDArray[np.float64]:
         if then.revision == revision:
             own = own[table[SENSOR, own] < site.sensors]
             own = own[site.measures(table[SENSOR, own]) & then.measures(table[SENSOR, own])]
-            old, new = (_Scales._make(row[table[SENSOR, own]] for row in _scales(x)) for x in (then, site))
+            old, new = (Scales._make(row[table[SENSOR, own]] for row in scales_of(x)) for x in (then, site))
             moved = np.rint((table[VALUE, own] * old.resolution + old.zero - new.zero) / new.resolution)
             steps[own] = np.where((old.per_kelvin == new.per_kelvin) & (old.unit == new.unit), moved, np.nan)
     return np.asarray(steps)

@@ -1,4 +1,4 @@
-"""Whose exact readings are fetched in every round: pinned sensors, those in alarm, and their neighbours."""
+"""Whose readings are fetched in every round: pinned and alarmed sensors, witnesses and neighbours."""
 
 from collections.abc import Iterable, Iterator
 from itertools import chain
@@ -7,6 +7,7 @@ from typing import Final
 from oddspan.alarms.rules import Tracker
 from oddspan.alarms.runs import RunKind
 from oddspan.alarms.stretches import is_among
+from oddspan.alarms.witnesses import VALUES, WITNESSES, witnesses_of
 from oddspan.api.backend import Wanted
 from oddspan.log.decision import ranges
 from oddspan.site.model import Site
@@ -14,11 +15,13 @@ from oddspan.site.nearest import nearest
 
 WORST_ALARMS: Final = 5
 """The neighbours of so many alarms are pressing. More would send the list anew for alarms that flicker."""
+_WITNESS_SHARE: Final = 3 / 8
+"""Of `watched_sensors`. By default that has room for those of four channels."""
 _ABSENCES: Final[tuple[RunKind, ...]] = "unreached", "no_reading"
 
 
 def wanted(site: Site, tracker: Tracker, pins: Iterable[int]) -> Wanted:
-    """Pins, alarms that lack a value to be reset by, the worst and their neighbours, and then the rest.
+    """Pins, witnesses, alarms that lack values to be reset by, the worst and their neighbours, and the rest.
 
     A listed sensor has its value anyway. If the unlisted are too many, they take turns.
     """
@@ -29,8 +32,9 @@ def wanted(site: Site, tracker: Tracker, pins: Iterable[int]) -> Wanted:
     stalest = sorted(heard, key=lambda sensor: (cases[sensor].latest.round, sensor))
     unlisted = [sensor for sensor in stalest if latches[sensor].absent_rounds or latches[sensor].resettable]
 
-    def lacks_a_value(sensor: int) -> bool:
-        return latches[sensor].resettable and cases[sensor].latest.round <= latches[sensor].last_present
+    def values_known(sensor: int) -> int:
+        trace = tracker.outliers.moves.traces.get(sensor)
+        return trace.unlisted if trace else 0
 
     def around(sensors: Iterable[int]) -> Iterator[int]:
         return chain.from_iterable(nearest(site, sensor) for sensor in sensors)
@@ -45,10 +49,24 @@ def wanted(site: Site, tracker: Tracker, pins: Iterable[int]) -> Wanted:
         return tuple(chosen)
 
     pinned, alarmed = first(pins), first(sorted(cases, key=lambda sensor: cases[sensor].size, reverse=True))
-    worst, overdue = alarmed[:WORST_ALARMS], [*filter(lacks_a_value, unlisted)]
+    lacking = (sensor for sensor in unlisted if latches[sensor].resettable and values_known(sensor) < VALUES)
+    # Each gets one value first, and then those that are nearest to enough get the rest.
+    overdue, worst = sorted(lacking, key=lambda each: -values_known(each) % VALUES), alarmed[:WORST_ALARMS]
     overdue += [each.shown for each in tracker.limits.incidents.values() if each.shown is not None]
     turn = (site.alarms.watched_sensors + 1) // 2  # A flood must leave room for the trends of real damage.
-    needed = first(pinned, overdue[:turn], worst, around(worst), overdue, unlisted)
+    witnesses = witnesses_for(site, tracker)
+    needed = first(pinned, [*witnesses, *overdue][:turn], worst, around(worst), overdue, unlisted)
     sensors = first(needed, around(pinned), alarmed, tracker.limits.crowded_out(), around(alarmed))
-    pressing = {*pinned, *overdue, *worst, *around(worst), *around(pinned)}.intersection(sensors)
+    pressing = {*pinned, *witnesses, *overdue, *worst, *around(worst), *around(pinned)}.intersection(sensors)
     return Wanted(sensors, frozenset(pressing), frozenset(pinned))
+
+
+def witnesses_for(site: Site, tracker: Tracker) -> list[int]:
+    """Of the channels that have an outlier's alarm. Where room is short, each has an equal share of it."""
+    channels = {
+        int(site.channel_of[sensor]) for sensor in tracker.outliers.cases if is_among(sensor, site.measuring)
+    }
+    every = [sensor for channel in sorted(channels) for sensor in witnesses_of(site, channel)]
+    share = int(_WITNESS_SHARE * site.alarms.watched_sensors)
+    room = min(share, len(every)) if share >= WITNESSES else 0
+    return [every[place * len(every) // room] for place in range(room)]

@@ -591,6 +591,7 @@ class Alarm:
     It is `disproved`, and can be reset, if a fuller verdict has overruled the listings that raised it.
 
     Of one that is `resettable`, `back` says whether its values have come back, and `back_reason` says why.
+    An outlier's `move` is then how far it lies from where it should, with its channel's heat taken out.
     """
 
     id: str
@@ -627,6 +628,7 @@ class Alarm:
     back_reason: str | None = None
     drifts: list[SensorDrift] = field(default_factory=list)
     fed: bool = False
+    move: float | None = None
 
 
 @dataclass(frozen=True)
@@ -899,11 +901,14 @@ class Signature:
 
 @dataclass(frozen=True)
 class Watched:
-    """A sensor that is `pinned`, has an active outlier `alarm`, or is a `neighbour` of such a one."""
+    """A sensor that is `pinned`, has an active outlier `alarm`, or is a `neighbour` of such a one.
+
+    A `witness` shows what heat does to a channel that has such an alarm.
+    """
 
     place: Place
     channel: str
-    why: Literal["pinned", "alarm", "neighbour"]
+    why: Literal["pinned", "alarm", "neighbour", "witness"]
     pin: Signature | None
 
 

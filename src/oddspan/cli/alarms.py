@@ -16,7 +16,7 @@ if TYPE_CHECKING:
 def reset(
     url: Station,
     names: Annotated[
-        list[str] | None, typer.Argument(metavar="[NAME]...", help="Outliers' sensors, or alarms' ids.")
+        list[str] | None, typer.Argument(metavar="[NAME]...", help="Sensors, or alarms' ids.")
     ] = None,
     every: Annotated[bool, typer.Option("--all", help="Every alarm whose value is back.")] = False,
     unknown: Annotated[
@@ -36,13 +36,13 @@ def reset(
         raise UserError("--unknown goes with --all")
     station = Remote(url, token)
     seen = station.resettable()
-    alarms = _named(seen.alarms, names) if names else seen.alarms
+    alarms = _named(seen.alarms, names) if names else sorted(seen.alarms, key=_gravity)
     if not alarms:
         return print("No alarm can be reset.")
     for alarm in alarms:
         print(printable(_line(alarm) + (f" [{alarm.back}: {alarm.back_reason}]" if alarm.back else "")))
     if not (names or every):
-        return print("Nothing was reset. Name the sensors that are sound, or give --all.")
+        return print("Nothing was reset. Name the sensors or the alarms that are sound, or give --all.")
     if every:
         alarms = _those_back(alarms, unknown)
     if not alarms:
@@ -66,14 +66,34 @@ def _those_back(alarms: list["Alarm"], or_unknown: bool) -> list["Alarm"]:
     return [each for each in alarms if each.back == "back"] + unknown * or_unknown
 
 
+def _gravity(alarm: "Alarm") -> tuple[int, float]:
+    """Those that are back come last, and otherwise the furthest moved first."""
+    values = alarm.values
+    thresholds = abs(alarm.move or 0) / (values.latest.settings.threshold or 1) if values else 0
+    return ("not back", "unknown", "back").index(alarm.back or "unknown"), -thresholds
+
+
 def _named(alarms: list["Alarm"], names: list[str]) -> list["Alarm"]:
-    known = {each.sensors.names[0]: each for each in alarms if each.drifts and each.sensors.count == 1}
-    known |= {name: alarm for alarm in alarms for name in (_title(alarm), alarm.id)}
-    if unknown := [name for name in names if name not in known]:
+    """A sensor stands for its outlier's alarm, or else for each shared one whose sensors are all named."""
+    known = {name: alarm for alarm in alarms for name in (_title(alarm), alarm.id)}
+    found, rest = [known[name] for name in names if name in known], {*names} - known.keys()
+    shared = [each for each in alarms if rest.intersection(each.sensors.names)]
+    for alarm in shared:
+        if len({*names}.intersection(alarm.sensors.names)) < alarm.sensors.count and alarm.id not in names:
+            own = ", ".join(name for name in alarm.sensors.names if name in rest)
+            raise UserError(
+                f"the alarm {alarm.id} of {own} has {alarm.sensors.count:,} sensors, and ends only for all; "
+                "name that id"
+            )
+    if unknown := [
+        name for name in names if name in rest.difference(*(each.sensors.names for each in shared))
+    ]:
+        is_cut = any(each.sensors.count > len(each.sensors.names) for each in alarms)
         raise UserError(
-            f"no alarm of {', '.join(unknown)} can be reset now; without names, this lists all that can"
+            f"no alarm of {', '.join(unknown)} can be reset now{' by that name' if is_cut else ''}; "
+            "without names, this lists all that can, with the ids of shared ones"
         )
-    return list({known[name].id: known[name] for name in names}.values())
+    return list({each.id: each for each in (*found, *shared)}.values())
 
 
 def _title(alarm: "Alarm") -> str:
@@ -100,4 +120,7 @@ def _line(alarm: "Alarm") -> str:
         return f"{sample.value:.12g} {sample.settings.unit}".strip() + f"{others} ({sample.time})"
 
     shown = {"before": values.before, "raised at": values.raised, "latest": values.latest}
-    return f"{title}: " + "; ".join(f"{label} {words(sample)}" for label, sample in shown.items())
+    parts = [f"{label} {words(sample)}" for label, sample in shown.items()]
+    if alarm.move is not None:
+        parts.append(f"off by {alarm.move:+.12g}")
+    return f"{title}: " + "; ".join(parts)

@@ -3,12 +3,13 @@
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import replace
 from functools import lru_cache
+from math import floor, log10
 from typing import Final
 
 import numpy as np
 
 from oddspan.alarms import back
-from oddspan.alarms.events import StoredSample
+from oddspan.alarms.samples import Samples, Table, samples_in, table_of
 from oddspan.api.backend import Unavailable
 from oddspan.api.fetches import FetchLog, FetchViews
 from oddspan.api.models import MOST_RESET, Alarm, Sample
@@ -17,18 +18,16 @@ from oddspan.history.views import AlarmViews
 from oddspan.log.database import StoreError
 from oddspan.log.decision import Decision, members
 from oddspan.log.fetches import histories_of, pieces_of
-from oddspan.log.values import values_of
-from oddspan.protocol.recorded import hour_rounds
 from oddspan.site.history import History
 
-_LOOKS: Final = range(3, 14)
-"""Saved values are sought 2**N to 2**(N + 1) rounds before a rise, in rounds that a flood's alarms share."""
+_KEPT_ROUNDS: Final = 4 * back.LEAP_ROUNDS
+"""A flood's alarms seek their values from before in the same rounds."""
 
 
 class Review:
     def __init__(self, log: FetchLog, history: Callable[[], History]) -> None:
         self._log, self._history = log, history
-        self._values = lru_cache(2 * len(_LOOKS))(self._read_values)
+        self._values = lru_cache(_KEPT_ROUNDS)(self._read_values)
         self._befores: dict[tuple[int, str, int], Sample | None] = {}
         """By sensor, the time of its rise, and the number of pieces of its history that had come."""
 
@@ -36,10 +35,14 @@ class Review:
         self, views: AlarmViews, index: Episodes, episodes: Iterable[Episode]
     ) -> Callable[[], list[Alarm]]:
         """Asks the `index` now. What it returns reads the log, and so belongs in a worker thread."""
-        rounds, latches = index.rounds, index.memory.panel.latches
+        rounds, panel, site = index.rounds, index.memory.panel, self._history().site
         found = [(views.alarm(each), each) for each in episodes]
-        listed = {alarm.id: latches[alarm.id].last_present for alarm, _ in found if alarm.id in latches}
-        read_since = fed.read_since_listed() if (fed := index.memory.panel.fed) else ()
+        ready = {alarm.id: alarm for alarm, _ in found if alarm.resettable and alarm.id in panel.latches}
+        evidence = {
+            name: panel.tracker_of(name).outliers.evidence(alarm.place.number, site)
+            for name, alarm in ready.items()
+            if alarm.kind == "outlier" and alarm.place
+        }
 
         def answered(alarm: Alarm, episode: Episode) -> Alarm:
             values = alarm.values
@@ -49,18 +52,19 @@ class Review:
                 answer = back.of_limit(values, alarm.sensors.count, self._revised(views, episode))
             else:
                 assert values and alarm.place
-                before = values.before or self._before(views, alarm.place.number, values.raised, rounds)
-                values = replace(values, before=before)
-                is_fresh = values.latest.round > listed[alarm.id] or alarm.id in read_since
-                answer = back.DISPROVED if alarm.disproved else back.of_outlier(values, is_fresh)
+                own, before = evidence[alarm.id], None
+                if own.trace.before is None and episode.alarm.origin.time_ms is None:
+                    before = self._before(views, alarm.place.number, values.raised, own.still_rounds, rounds)
+                answer = back.DISPROVED if alarm.disproved else back.of_outlier(values, own, before)
+                values, digits = replace(values, before=values.before or before), _digits(values.latest)
+                alarm = replace(alarm, move=answer.move and round(answer.move, digits))
             return replace(alarm, values=values, back=answer.back, back_reason=answer.reason)
 
-        return lambda: [
-            answered(alarm, episode) if alarm.resettable and alarm.id in listed else alarm
-            for alarm, episode in found
-        ]
+        return lambda: [answered(alarm, episode) if alarm.id in ready else alarm for alarm, episode in found]
 
-    def _before(self, views: AlarmViews, sensor: int, raised: Sample, rounds: int) -> Sample | None:
+    def _before(
+        self, views: AlarmViews, sensor: int, raised: Sample, still: int, rounds: int
+    ) -> Sample | None:
         befores = self._befores = self._befores if len(self._befores) < 2 * MOST_RESET else {}
         try:
             key = (
@@ -69,34 +73,34 @@ class Review:
                 len(self._log.notes_named(pieces_of(histories_of(sensor).removesuffix("-")))),
             )
             if key not in befores:
-                befores[key] = self._read_before(views, sensor, raised, rounds)
+                befores[key] = back.before_of(raised, self._earlier(views, sensor, raised, rounds), still)
         except (StoreError, Unavailable):  # A damaged round must not keep the alarms from being listed.
             return None
         return befores[key]
 
-    def _read_before(self, views: AlarmViews, sensor: int, raised: Sample, rounds: int) -> Sample | None:
-        sites, looks = self._history().sites, {max((raised.round >> n) - 1, 0) << n for n in _LOOKS}
-        earlier = [views.sample(sensor, own[sensor]) for own in map(self._values, looks) if sensor in own]
-        earlier += self._history_of(views, sensor, rounds)
-        earlier = sorted((each for each in earlier if each.round < raised.round), key=lambda each: each.round)
-        far_round = max(raised.round - 24 * hour_rounds(sites[0].round_slots), sites[0].alarms.on_rounds - 1)
-        return back.before_of(raised, earlier, far_round)
+    def _earlier(self, views: AlarmViews, sensor: int, raised: Sample, rounds: int) -> list[Sample]:
+        """What the last rounds before its listings have saved of it, and what its own history adds."""
+        listed = raised.round + 1 - self._history().site.alarms.on_rounds
+        looks = range(max(listed - back.LEAP_ROUNDS, 0), listed)
+        found = {each.round: each for each in self._history_of(views, sensor, rounds, looks)}
+        for table in map(self._values, looks):
+            found |= {own.round: views.sample(sensor, own) for _, own in samples_in(table, [sensor]).values()}
+        return [found[round] for round in sorted(found)]
 
-    def _read_values(self, round: int) -> dict[int, StoredSample]:
-        decisions = (Decision.decode(each.body, explained=False) for each in self._log.rounds(round, 1))
-        return {
-            sensor: StoredSample(each.value, round, decision.revision)
-            for decision in decisions
-            for sensor, each in values_of(decision).items()
-        }
+    def _read_values(self, round: int) -> Table:
+        for record in self._log.rounds(round, 1):
+            decision = Decision.decode(record.body, explained=False)
+            return table_of(decision, self._history().sites[decision.revision], round, round, None)
+        return Samples().table
 
-    def _history_of(self, views: AlarmViews, sensor: int, rounds: int) -> Sequence[Sample]:
+    def _history_of(self, views: AlarmViews, sensor: int, rounds: int, looks: range) -> Sequence[Sample]:
         fetches = FetchViews(self._log, views, self._history().sites, rounds)
         histories = map(fetches.history, fetches.requests(histories_of(sensor)))
         return [
             views.past_sample(sensor, each)
             for history in histories
-            for each in (*history.medians, *history.readings)
+            for each in history.readings
+            if each.round in looks
         ]
 
     def _revised(self, views: AlarmViews, episode: Episode) -> str | None:
@@ -116,3 +120,7 @@ class Review:
                 if (old.unit, old.limits) != (new.unit, new.limits):
                     return "its limits have changed"
         return None
+
+
+def _digits(sample: Sample) -> int:
+    return -floor(log10(sample.settings.resolution))

@@ -20,6 +20,7 @@ from oddspan.alarms.panel import is_fed
 from oddspan.alarms.rules import Tracker
 from oddspan.alarms.runs import ListRun
 from oddspan.alarms.stretches import is_among, overlay, union
+from oddspan.alarms.watched import witnesses_for
 from oddspan.alarms.works import works_name
 from oddspan.api import models
 from oddspan.api.fetched import PastValue
@@ -309,6 +310,15 @@ class AlarmViews(Views):
         views, latest, wanted = self.of(index.site), self.under(), index.wanted().sensors
         alarmed |= {s for each in incidents for s in wanted if is_among(s, each.beyond)}
 
+        witnesses = {
+            s for each in trackers for s in witnesses_for(index.site.side(each is not index.tracker), each)
+        }
+
+        def why(sensor: int) -> Literal["pinned", "alarm", "neighbour", "witness"]:
+            if sensor in pins:
+                return "pinned"
+            return "alarm" if sensor in alarmed else "witness" if sensor in witnesses else "neighbour"
+
         def lists(site: Site, sensor: int) -> bool:
             return sensor < site.sensors and bool(site.in_use([sensor])[0])
 
@@ -318,7 +328,7 @@ class AlarmViews(Views):
             models.Watched(
                 place,
                 under.channel_name(place.number),
-                "pinned" if place.number in pins else "alarm" if place.number in alarmed else "neighbour",
+                why(place.number),
                 self._signature(pins[place.number]) if place.number in pins else None,
             )
             for under, sensors in ((latest, coming), (views, wanted))

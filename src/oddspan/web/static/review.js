@@ -88,7 +88,7 @@ export class Review {
   }
 
   #take({ alarms, seen }) {
-    const size = (alarm) => Math.abs(moved(alarm) ?? 0) / (alarm.values?.latest.settings.threshold || 1);
+    const size = (alarm) => Math.abs(alarm.move ?? moved(alarm) ?? 0) / (alarm.values?.latest.settings.threshold || 1);
     const known = alarms.map((alarm) => ({ ...alarm, back: alarm.back ?? "unknown" }));
     this.#alarms = known.toSorted((a, b) => GRAVITY.indexOf(a.back) - GRAVITY.indexOf(b.back) || size(b) - size(a));
     this.#seen = seen;

@@ -161,7 +161,7 @@ export const whyWatched = ({ why, pin }) =>
         pin.operator !== "" && [" by ", h("bdi", null, pin.operator)],
         pin.comment !== "" && [": ", h("q", null, pin.comment)],
       ]
-    : { alarm: "In alarm", neighbour: "Near a sensor that is pinned or in alarm" }[why];
+    : { alarm: "In alarm", neighbour: "Near a sensor that is pinned or in alarm", witness: "Shows what heat does to a channel with an alarm" }[why];
 
 export function pinButton(name, pinned, act, key = "") {
   const [verb, word] = pinned ? ["unpin", "Unpin"] : ["pin", "Pin"];
