@@ -77,26 +77,40 @@ def damaged_months(seed, sensors, days):
     return Months(values, celsius, damaged)
 
 
-def rising_day(months, sensor, first_day=0):
-    """The day that completes the sensor's first run, if any does."""
-    size, share, needed = (8, 0, 7) if sensor % 2 == 0 else (0, 0.02, 4)
+def _days_of(months, sensor, first_day=0):
+    """By day, its value and its temperature."""
     days = {}
     for day in range(first_day, len(months.values) // 6):
-        blocks = [b for b in range(6 * day, 6 * day + 6) if np.isfinite(months.values[b, sensor])]
-        if len(blocks) >= 3:
+        if blocks := [b for b in range(6 * day, 6 * day + 6) if np.isfinite(months.values[b, sensor])]:
             days[day] = [median(table[b, sensor] for b in blocks) for table in months[:2]]
-    sides, lines = [], {}
+    return days
+
+
+def rising_days(months, sensor, first_day=0):
+    """The days that complete the sensor's first run, and each further one at twice the last distance."""
+    size, share, needed = (8, 0, 7) if sensor % 2 == 0 else (0, 0.02, 4)
+    days, sensors = _days_of(months, sensor, first_day), months.values.shape[1]
+    if sensor >= sensors - 2:
+        others = [_days_of(months, other) for other in range(sensor % 2, sensors - 2, 2)]
+        for day, own in days.items():
+            own[1] = median([each[day][1] for each in others if day in each] or [np.nan])
+    sides, lines, bar, last_week = [], {}, 1, np.inf
     for day, (value, celsius) in days.items():
-        week = day - day % 7
+        week = min(day - day % 7, last_week)
         past = [[*days[each], 1, 1] for each in range(week - 14 - 364, week - 14) if each in days]
         if len(past) < 14:
             continue
         line = lines[week] = lines.get(week) or fit_lines(np.array(past)[:, :, None])
         away = (value - line.level - np.nan_to_num(line.per_kelvin * (celsius - line.middle_c))).item()
-        sides.append(np.sign(away) * (abs(away) > size + share * abs(line.level.item())))
+        excess = abs(away) / (size + share * abs(line.level.item()))
+        sides.append(np.sign(away) * (excess > bar))
         if abs(sum(sides[-needed:])) == needed:
-            return day
-    return None
+            yield day
+            sides, bar, last_week = [], 2 * excess, week
+
+
+def rising_day(months, sensor, first_day=0):
+    return next(rising_days(months, sensor, first_day), None)
 
 
 def live(cluster, months, days, **more):

@@ -234,7 +234,7 @@ def drift_rises_on_its_day(era):
                 day: [blocks[at] for at in own]
                 for day, own in groupby(sorted(blocks), lambda at: at // DAY_S)
             }
-            days = {day: median(own) for day, own in by_day.items() if len(own) >= 3}
+            days = {day: median(own) for day, own in by_day.items()}
             due = {drift_day(days, weekday) for weekday in range(7)}
             got = [seconds(each["time"]) // DAY_S for each in raised[name]][: 1 if era.earlier else None]
             fits = len(got) == 1 and got[0] in due if got else None in due or max(due) >= max(days) - 1

@@ -9,7 +9,7 @@ from statistics import median
 from typing import NamedTuple
 
 from harness.tellings import truth as site
-from harness.tellings.truth import CABLES, HANGERS, LIMITS, OFF_ROUNDS, ON_ROUNDS, TILTS
+from harness.tellings.truth import CABLES, HANGERS, LIMITS, OFF_ROUNDS, ON_ROUNDS
 
 
 class Alarm(NamedTuple):
@@ -19,6 +19,8 @@ class Alarm(NamedTuple):
     sensor: str
     due: int
     reset: float
+    again: tuple = ()
+    """The rounds with which a drift has doubled."""
 
 
 class Expected:
@@ -38,7 +40,11 @@ class Expected:
             "alarms": {(each.kind, each.sensor) for each in active},
             "alarms' times": {each[:3] for each in active if each.kind != "limit"},
             "alarms that are over": {x[:2] for x in active if x.kind != "drift" and x.reset == chapter.stop},
-            "pages": {_subject(each) for each in active if each.due >= chapter.start or is_restored},
+            "pages": {
+                _subject(each)
+                for each in active
+                if is_restored or any(due in chapter for due in (each.due, *each.again))
+            },
             "absences": set(self._absent(chapter)),
         }
 
@@ -108,16 +114,15 @@ class Expected:
         truth, day_rounds = self._truth, site.DAY_S // self._truth.round_s
         for sensor in (x for x in truth.sensors if x not in CABLES and "drift" in truth.traits):
             blocks = (each for each in self._blocks if each[0] == sensor and each[2] is not None)
-            sides = []
+            sides, dues, bar = [], [], site.DRIFT
             for day, own in groupby(blocks, lambda each: each[1] // day_rounds):
-                values, due = [each[2] - truth.zeros[sensor] for each in own], (day + 1) * day_rounds
-                if len(values) < (1 if sensor in TILTS else 3) or due >= truth.rounds:
-                    continue
-                sides.append((median(values) > site.DRIFT) - (median(values) < -site.DRIFT))
-                if abs(sum(sides[-site.DRIFT_DAYS :])) == site.DRIFT_DAYS:
-                    resets = [visit for visit in truth.visits if visit > due and truth.resets_drift[visit]]
-                    yield Alarm("drift", sensor, due, min(resets, default=inf))
-                    break
+                away, due = median(each[2] - truth.zeros[sensor] for each in own), (day + 1) * day_rounds
+                sides.append((away > bar) - (away < -bar))
+                if abs(sum(sides[-site.DRIFT_DAYS :])) == site.DRIFT_DAYS and due < truth.rounds:
+                    sides, dues, bar = [], [*dues, due], 2 * abs(away)
+            for due in dues[:1]:
+                resets = [visit for visit in truth.visits if visit > due and truth.resets_drift[visit]]
+                yield Alarm("drift", sensor, due, min(resets, default=inf), (*dues[1:],))
 
     def _absent(self, chapter):
         """The sensors that lack a reading for long enough."""

@@ -12,6 +12,7 @@ from harness.web.helpers import answered, eventually, http
 from harness.web.receiver import changes, receiving
 from harness.web.reports import words
 from oddspan.alarms.drifts import DAY_MS, DriftCheck
+from oddspan.alarms.findings import Started
 from oddspan.api.models import Alarm
 from oddspan.history import snapshot
 from oddspan.paging.alerts import alert_of
@@ -68,6 +69,38 @@ def test_a_drift_alarm_holds_through_actions_and_restarts_and_rises_no_second_ti
     ]
     events = oddspan.Results(cluster.urls[0]).events()
     assert [each.change for each in events] == ["raised", "acknowledged", "shelved", "unshelved"]
+
+
+@pytest.mark.parametrize("step", [10, 50], ids=["as it comes", "in one backlog"])
+def test_an_acknowledged_drift_pages_each_time_that_it_has_doubled(tmp_path, step):
+    months = sound_months(0, SENSORS, 90)
+    for day, fall in (32, 12), (45, 6), (55, 12), (70, 50):
+        months.values[6 * day :, 2] -= fall
+    with receiving() as hook, served(creeping_site(tmp_path, SENSORS), tmp_path, webhook=hook.url) as cluster:
+        live(cluster, months, range(40))
+        act(cluster, "acknowledge")
+        for first in range(40, 90, step):
+            live(cluster, months, range(first, first + step))
+
+        def pages():
+            own = (each for delivery in hook.accepted for each in delivery["changes"])
+            return [(each["time"][:10], each["severity"]) for each in own if each["change"] == "raised"]
+
+        eventually(lambda: len(pages()) >= 3)
+        assert pages() == [("2027-02-09", 1), ("2027-03-04", 2), ("2027-03-19", 3)]
+        ((drift,),) = (each["drifts"] for each in listed(cluster) if each["state"] == "new")
+        assert drift["value"] - drift["expected"] == pytest.approx(-80, abs=3)
+
+
+def test_an_acknowledged_drift_rises_once_more_after_a_restore(cluster):
+    act(cluster, "acknowledge")
+    cluster.save_note(
+        msgspec.msgpack.encode(Started("a", None, True, (cluster.tip.rounds, cluster.tip.notes)))
+    )
+    live(cluster, MONTHS, range(60, 70))
+    events = oddspan.Results(cluster.urls[0]).events()
+    assert [each.change for each in events] == ["raised", "acknowledged", "raised"]
+    assert [each["state"] for each in listed(cluster)] == ["new"]
 
 
 def test_a_reset_starts_the_past_afresh_so_that_only_further_damage_rises(cluster):

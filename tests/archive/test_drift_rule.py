@@ -1,20 +1,22 @@
 """The rule for drift against one that is written out day by day, and against the damage that was put in."""
 
+import json
 import random
 
 import numpy as np
 import pytest
-from msgspec import msgpack
+from msgspec import defstruct, msgpack, structs
 
 from harness.archives import FIRST_BLOCK, save_medians
 from harness.creeping import FIRST_DAY, creeping_site, damaged_months, rising_day, sound_months
 from harness.sites import with_cells
 from harness.web.fake import FakeBackend, Log
 from oddspan import UserError
-from oddspan.alarms.drifts import DAY_MS
+from oddspan.alarms.drifts import DAY_MS, DriftCheck, StoredDrift
 from oddspan.archive.drift import DriftEnd, DriftRule, due_days
 from oddspan.archive.notes import check_id
 from oddspan.archive.store import ArchiveStore
+from oddspan.log.record import LOST_NOTE, placeholder
 from oddspan.protocol.medians import MedianBatch, MedianRow
 
 SENSORS = 24
@@ -126,6 +128,146 @@ def test_a_new_gauge_starts_afresh_and_no_other_revision_does(checks):
     checks.edit(sensors=with_cells("zero", S0="50"), toml={"resolution = 0.1": "resolution = 0.05"})
     checks.live(months, range(60, 90))
     assert checks.found == {2: 66}
+
+
+@pytest.mark.parametrize(
+    "edit",
+    [
+        {"sensors": with_cells("zero", S0="0.5")},
+        {"sensors": with_cells("zero", S0="-0.5")},
+        {"sensors": with_cells("zero", S0="400")},
+        {"sensors": with_cells("per_kelvin", S0="3")},
+        {"toml": {json.dumps("µε"): '"microstrain"'}},
+    ],
+)
+@pytest.mark.parametrize("day", [44, 50, 54])
+def test_a_recalibration_keeps_the_past_before_during_and_after_a_step(checks, edit, day):
+    months = sound_months(0, SENSORS, 60)
+    months.values[6 * 50 :, 0] -= 15
+    checks.live(months, range(day))
+    checks.edit(**edit)
+    checks.live(months, range(day, 60))
+    assert checks.found == {0: 56}
+
+
+@pytest.mark.parametrize(("zeros", "replaced"), [(["-30"], 60), (["-30"], 56), (["300", "-30"], 60)])
+def test_a_new_gauge_is_judged_by_its_own_past_though_its_revision_is_late_or_mistyped(
+    checks, zeros, replaced
+):
+    months = sound_months(0, SENSORS, 110)
+    months.values[6 * replaced :, 0] -= 30
+    months.values[6 * 100 :, 0] += 30
+    checks.live(months, range(60))
+    for zero in zeros:
+        checks.edit(sensors=with_cells("zero", S0=zero))
+    checks.live(months, range(60, 110))
+    assert checks.found == {0: 106}
+
+
+@pytest.mark.parametrize("seed", [0, 3], ids=["as it warms", "as it cools"])
+@pytest.mark.parametrize("dies", [10, 40], ids=["early", "with a line of its own"])
+def test_a_gauge_whose_thermometer_dies_goes_by_its_channels(checks, seed, dies):
+    months = sound_months(seed, SENSORS, 150)
+    months.celsius[6 * dies :, :8] = np.nan
+    months.values[6 * 100 :, [0, 2]] += 15, -15
+    checks.live(months, range(150))
+    assert checks.found == {0: 106, 2: 106}
+
+
+def test_with_no_thermometer_left_a_gauge_drifts_if_no_temperature_of_its_past_explains_it(checks):
+    months = sound_months(0, SENSORS, 450)
+    months.celsius[6 * 400 :] = np.nan
+    months.values[6 * 420 :, 0] += 150
+    checks.take(364, months.batch(range(364)))
+    checks.take(450, months.batch(range(364, 450)))
+    assert checks.found == {0: 426}
+
+
+def test_a_gauge_that_gains_a_thermometer_is_judged_meanwhile(checks):
+    months = sound_months(0, SENSORS, 80)
+    months.celsius[6 * 40 :, -2] = 10
+    months.values[6 * 60 :, -2] += 20
+    checks.live(months, range(80))
+    assert checks.found == {SENSORS - 2: 66}
+
+
+@pytest.mark.parametrize(("blocks", "day"), [(3, 96), (6, 96), (18, 108)])
+def test_a_gauge_that_reports_seldom_is_judged_on_each_day_on_which_it_does(checks, blocks, day):
+    months = sound_months(0, SENSORS, 115)
+    months.values[np.arange(6 * 115) % blocks != 0, 0] = np.nan
+    months.values[6 * 90 :, 0] += 20
+    checks.live(months, range(100))
+    for today in range(101, 116):
+        checks.take(today, months.batch(range(today - 1, today)))
+    assert checks.found == {0: day}
+
+
+def test_medians_that_are_ahead_of_the_rounds_are_judged_once_those_have_caught_up(checks):
+    months = sound_months(0, SENSORS, 45)
+    months.values[6 * 32 :, 0] += 20
+    checks.take(10, months.batch(range(45)))
+    checks.take(45)
+    notes = len(checks.notes)
+    checks.take(46)
+    assert (checks.found, len(checks.notes)) == ({0: 38}, notes)
+
+
+def test_more_drifts_than_fit_in_a_check_all_rise_though_they_are_over(checks, monkeypatch):
+    monkeypatch.setattr("oddspan.archive.drift.MOST_DRIFTS", 2)
+    months = sound_months(0, SENSORS, 60)
+    months.values[6 * 50 : 6 * 57, :10:2] += 20
+    checks.live(months, range(55))
+    checks.take(60, months.batch(range(55, 60)))
+    for _ in range(2):
+        checks.take(60)
+    assert checks.found == dict.fromkeys(range(0, 10, 2), 56)
+
+
+def test_a_check_whose_drifts_raise_nothing_is_not_made_for_ever(checks):
+    months = sound_months(0, SENSORS, 90)
+    months.values[6 * 50 :, 0] += 20
+    checks.take(90, months.batch(range(90)))
+    notes = len(checks.notes)
+    for _ in range(5):
+        checks.found = {}
+        checks.take(90)
+    assert len(checks.notes) == notes + 1
+
+
+def test_a_line_is_fitted_again_after_late_medians_that_another_station_has_checked(checks):
+    """Without them, its past is a spell in which it lay 20 higher."""
+    months = sound_months(0, SENSORS, 130)
+    months.values[6 * 70 : 6 * 90, 0] += 20
+    checks.take(70, months.batch(range(70), range(1, SENSORS)))
+    checks.take(105, months.batch(range(70, 90)), months.batch(range(90, 105), range(1, SENSORS)))
+    checks.take(106, months.batch(range(105, 106)))
+    own, checks.rule, checks.found = checks.rule, DriftRule(ArchiveStore()), {0: None}
+    checks.take(106, months.batch(range(70), range(1)))
+    checks.rule, checks.found = own, {}
+    checks.take(112, months.batch(range(106, 112)))
+    assert checks.found == {}
+
+
+def test_a_check_that_was_given_up_is_made_again(checks):
+    months = sound_months(0, SENSORS, 60)
+    months.values[6 * 50 :, 0] += 20
+    checks.live(months, range(60))
+    lost = checks.notes[-1]
+    empty = structs.replace(lost, body=b"", id=f"{LOST_NOTE}{lost.number}")
+    checks.notes[-1], checks.rule, checks.found = (
+        placeholder(empty, lost.digest),
+        DriftRule(ArchiveStore()),
+        {},
+    )
+    checks.take(60)
+    assert (checks.found, [each.id for each in checks.notes].count(lost.id)) == ({0: 56}, 1)
+
+
+def test_a_station_of_0_5_0_reads_a_partial_check_and_its_own_are_whole():
+    fields = [("notes", int), ("today", int), ("first_day", int), ("drifts", list[StoredDrift])]
+    released, own = defstruct("Check", fields, array_like=True, tag=60), (5, 2, 1, [])
+    assert msgpack.decode(msgpack.encode(DriftCheck(*own, True)), type=released) == released(*own)
+    assert msgpack.decode(msgpack.encode(released(*own)), type=DriftCheck) == DriftCheck(*own, False)
 
 
 def test_a_median_from_the_far_future_or_past_puts_no_check_off(checks):

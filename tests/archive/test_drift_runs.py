@@ -8,7 +8,7 @@ import pytest
 
 import oddspan
 from harness.archives import FIRST_BLOCK, time_of
-from harness.creeping import CHANNELS, FIRST_DAY, damaged_months, rising_day, sound_months
+from harness.creeping import CHANNELS, FIRST_DAY, damaged_months, rising_days, sound_months
 from harness.processes import kill, until
 from harness.sites import write_site
 from oddspan.cli import calibration
@@ -29,8 +29,11 @@ def recorded_site(folder, months, first_block=FIRST_BLOCK):
 
 
 def risen(results):
-    drifts = (drift for alarm in results.alarms() for drift in alarm.drifts)
-    return {int(each.sensor[1:]): np.datetime64(each.day).astype(int) - FIRST_DAY for each in drifts}
+    """By sensor, the days on which it has raised its alarm."""
+    days = {}
+    for drift in (drift for each in results.events() if each.change == "raised" for drift in each.drifts):
+        days.setdefault(int(drift.sensor[1:]), set()).add(np.datetime64(drift.day).astype(int) - FIRST_DAY)
+    return days
 
 
 @pytest.mark.parametrize("seed", range(2))
@@ -38,7 +41,7 @@ def test_a_backtest_raises_each_drift_on_its_day(tmp_path, seed):
     months = damaged_months(seed, 20, 130)
     months.values[:], months.celsius[:] = months.values.round(1), months.celsius.round(1)
     results = oddspan.run(recorded_site(tmp_path / "site", months), tmp_path / "out", no_radio=True)
-    assert risen(results) == {sensor: rising_day(months, sensor) for sensor in months.damaged}
+    assert risen(results) == {sensor: {*rising_days(months, sensor)} for sensor in months.damaged}
 
 
 def test_calibrate_makes_no_baseline_of_a_level_that_has_an_active_drift_alarm(tmp_path, capsys):
@@ -68,7 +71,7 @@ def test_calibrate_refuses_in_one_line_if_every_sensor_has_an_active_drift_alarm
 def test_a_run_over_the_radio_ends_only_once_its_last_day_is_checked(tmp_path):
     months = sound_months(0, 6, 40)
     months.values[6 * 33 :, 2] += 20
-    assert risen(oddspan.run(recorded_site(tmp_path / "site", months), tmp_path / "out")) == {2: 39}
+    assert risen(oddspan.run(recorded_site(tmp_path / "site", months), tmp_path / "out")) == {2: {39}}
 
 
 def test_a_feeds_backlog_raises_each_drift_once_though_stations_are_killed(tmp_path, processes):
@@ -87,13 +90,15 @@ def test_a_feeds_backlog_raises_each_drift_once_though_stations_are_killed(tmp_p
         until(lambda rounds=rounds: (processes.status(members["c"]["url"]).get("last_saved") or 0) > rounds)
         kill(members[name])
         processes.spawn(members[name]["argv"])
-    wanted = {sensor: rising_day(months, sensor) - 2100 for sensor in months.damaged}
+    wanted = {sensor: {day - 2100 for day in rising_days(months, sensor)} for sensor in months.damaged}
 
     def found(name):
         with suppress(oddspan.UserError):
-            return risen(oddspan.Results(members[name]["url"])).keys() == wanted.keys()
+            return risen(oddspan.Results(members[name]["url"])) == wanted
 
     until(lambda: all(map(found, "abc")), 300)
     results = oddspan.Results(members["a"]["url"])
     assert risen(results) == wanted
-    assert sum(len(each.drifts) for each in results.events() if each.change == "raised") == len(wanted) > 2
+    rises = [each for each in results.events() if each.change == "raised" and each.drifts]
+    assert sum(len(each.drifts) for each in rises if not each.escalated) == len(wanted) > 2
+    assert len({(each.alarm, each.time) for each in rises}) == len(rises)

@@ -3,6 +3,7 @@
 These classes are stored: add fields at the end, with defaults.
 """
 
+from collections.abc import Sequence
 from typing import Final, NamedTuple
 
 from msgspec import Struct
@@ -24,7 +25,7 @@ class StoredDrift(NamedTuple):
     """That day's raw median, and what the line gave for it."""
     allowed: float
     celsius: float | None
-    """That day's, unless the line goes by no temperature."""
+    """That day's, if the line goes by the sensor's own thermometer."""
     per_kelvin: float
 
     @property
@@ -33,7 +34,7 @@ class StoredDrift(NamedTuple):
         return abs(self.value - self.expected) / (self.allowed or 1)
 
 
-class DriftCheck(Struct, frozen=True, array_like=True, tag=60):
+class DriftCheck(Struct, frozen=True, array_like=True, omit_defaults=True, tag=60):
     """What the drift rule has found in the medians of the first so many `notes`, before the day `today`."""
 
     notes: int
@@ -42,3 +43,11 @@ class DriftCheck(Struct, frozen=True, array_like=True, tag=60):
     """Weeks are counted from this day, which is the archive's first."""
     drifts: list[StoredDrift]
     """The furthest first."""
+    is_partial: bool = False
+    """The same medians are checked again, once these alarms have risen."""
+
+
+def doubled(shown: Sequence[StoredDrift]) -> tuple[dict[int, float], float]:
+    """The `excess` beyond which an alarm's sensors raise it again: by sensor, and for those not `shown`."""
+    bars = {each.sensor: 2 * each.excess for each in shown}
+    return bars, min(bars.values(), default=2.0)

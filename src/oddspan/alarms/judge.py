@@ -171,7 +171,8 @@ class AlarmJudge:
             self._panel.schedule_of(fed := isinstance(content, FedClockNote)).lag_ms = content.lag_ms
             finding = Finding(self._panel.take_time(content.now_ms, note.number, fed))
         elif isinstance(content, DriftCheck):
-            finding = Finding(self._panel.take_drifts(content, self._latest_site, self._finder()))
+            events = self._panel.take_drifts(content, self._latest_site, self._finder(), note.number)
+            finding = Finding(events)
         elif isinstance(content, Paged):
             finding = self._take_paged(content)
         elif isinstance(content, Started):

@@ -12,7 +12,7 @@ from msgspec import Struct, field
 from msgspec.structs import replace
 
 from oddspan.alarms.absences import absence_severity
-from oddspan.alarms.drifts import DAY_MS, SHOWN_DRIFTS, DriftCheck
+from oddspan.alarms.drifts import DAY_MS, SHOWN_DRIFTS, DriftCheck, StoredDrift, doubled
 from oddspan.alarms.events import (
     BY_FED_TIME,
     GROUP,
@@ -234,19 +234,41 @@ class Panel(Struct, omit_defaults=True):
         events += self._raise_restored_absences(tracker, decision) if decision.in_turn else []
         return [replace(each, time_ms=time_ms) for each in events]
 
-    def take_drifts(self, check: DriftCheck, site: Site, find: Find) -> list[StoredEvent]:
-        """The sensors of one day share an alarm, which is dated by that day's end."""
-        active = (self.alarms[name].origin for name in self.tracker.latches)
-        alarmed = union(*(rise.sensors for rise in active if rise.alarm.kind == "drift"))
-        events, news = [], [each for each in check.drifts if not is_among(each.sensor, alarmed)]
-        for day in sorted({each.day for each in news}):
-            drifts, time_ms = [each for each in news if each.day == day], (day + 1) * DAY_MS
-            name = AlarmId("drift", GROUP, self._round).unused(find)
+    def take_drifts(self, check: DriftCheck, site: Site, find: Find, note: int) -> list[StoredEvent]:
+        """The sensors of one day and side share an alarm, which is dated by that day's end."""
+        events, news = [], check.drifts
+        for alarm in self._drift_alarms():
+            own = [each for each in news if is_among(each.sensor, alarm.origin.sensors)]
+            news = [each for each in news if not is_among(each.sensor, alarm.origin.sensors)]
+            events += self._raise_doubled(alarm, own, note)
+        groups: dict[tuple[int, bool], list[StoredDrift]] = {}
+        for drift in news:
+            is_beside = _is_beside(ranges([drift.sensor]), drift.revision, site)
+            groups.setdefault((drift.day, is_beside), []).append(drift)
+        for (day, _), drifts in sorted(groups.items()):
+            name, time_ms = AlarmId("drift", GROUP, self._round).unused(find), (day + 1) * DAY_MS
             sensors, severity = ranges(each.sensor for each in drifts), absence_severity(len(drifts))
             rise = Rise(name, sensors, None, severity, revision=drifts[0].revision, time_ms=time_ms)
-            self.tracker.adopt(alarm := StoredAlarm(rise, severity, drifts=(*drifts[:SHOWN_DRIFTS],)), site)
+            alarm = StoredAlarm(rise, severity, drifts=(*drifts[:SHOWN_DRIFTS],))
+            self._side_of(rise, site)[0].adopt(alarm, site)
             events.append(replace(self._record("raised", alarm), time_ms=time_ms))
         return events
+
+    def _drift_alarms(self) -> list[StoredAlarm]:
+        """The active ones."""
+        active = map(self.alarms.__getitem__, sorted(self.latches))
+        return [each for each in active if each.origin.alarm.kind == "drift"]
+
+    def _raise_doubled(self, alarm: StoredAlarm, drifts: list[StoredDrift], note: int) -> list[StoredEvent]:
+        bars, other_bar = doubled(alarm.drifts)
+        if not (grown := [each for each in drifts if each.excess >= bars.get(each.sensor, other_bar)]):
+            return []
+        latest = {each.sensor: each for each in (*alarm.drifts, *grown)}
+        shown = sorted(latest.values(), key=lambda each: -each.excess)[:SHOWN_DRIFTS]
+        self.restate(replace(alarm, drifts=(*shown,)))
+        time_ms = (min(each.day for each in grown) + 1) * DAY_MS
+        rise = alarm.last_rise._replace(severity=alarm.severity + 1, time_ms=time_ms)
+        return [replace(self._raise_again(rise, note), time_ms=time_ms)]
 
     def adopt(self, rise: Rise, site: Site) -> list[StoredEvent]:
         """Raises an alarm that the saved rounds did not, for those of its sensors that have none."""
@@ -354,7 +376,8 @@ class Panel(Struct, omit_defaults=True):
     def take_restore(self, rounds: int, notes: int, note: int) -> list[StoredEvent]:
         """The log went on from so many rounds and notes, and may have lost any action on its alarms.
 
-        So older shelves end, and the next listings of an older alarm are a second failure.
+        So older shelves end, and the next listings of an older alarm are a second failure. A drift holds
+        until it is reset, so its alarm rises again at once.
         """
         self.restored, self.risen = (rounds, notes), set()
         freed, events = self._unshelve(tag for tag, shelf in self.shelves.items() if shelf.act < notes)
@@ -362,7 +385,11 @@ class Panel(Struct, omit_defaults=True):
             if self._is_restored(alarm):
                 self.once_seen.add(alarm.id)
                 self.tracker_of(alarm.id).rearm(alarm.origin.alarm)
-        return events + self._unmute(freed, note)
+        events += self._unmute(freed, note)
+        for alarm in filter(self._is_restored, self._drift_alarms()):
+            time_ms = self.fed.chronology.newest_ms if self.fed and self.is_fed(alarm) else None
+            events.append(replace(self._raise_again(alarm.last_rise, note), time_ms=time_ms))
+        return events
 
     @property
     def _round(self) -> int:
@@ -381,7 +408,7 @@ class Panel(Struct, omit_defaults=True):
                 fed.bookings.setdefault(works_id, booking)
 
     def _side_of(self, rise: Rise, site: Site) -> tuple[Tracker, Site]:
-        if is_fed(rise, site):
+        if _is_beside(rise.sensors, rise.revision, site):
             return self._fed_tracker(), site.side(True)
         return self.tracker, site.side()
 
@@ -517,10 +544,13 @@ class Panel(Struct, omit_defaults=True):
 
 
 def is_fed(rise: Rise, latest: Site) -> bool:
-    """An alarm stays with the side that raised it. A drift is found for both at once, and is the mesh's."""
-    if not latest.has_sides or rise.alarm.kind == "drift":
-        return False
-    return bool(common(rise.sensors[:1], under(latest, rise.revision).fed))
+    """Whether fed rounds raised it. A drift comes from the archive, whichever side its sensors are on."""
+    return rise.alarm.kind != "drift" and _is_beside(rise.sensors, rise.revision, latest)
+
+
+def _is_beside(sensors: Ranges, revision: int, latest: Site) -> bool:
+    """An alarm stays with the side on which its sensors were when it rose."""
+    return latest.has_sides and bool(common(sensors[:1], under(latest, revision).fed))
 
 
 def _without_sensors(round: Decision) -> Decision:

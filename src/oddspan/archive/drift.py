@@ -1,38 +1,34 @@
 """The rule for drift: each sensor is held against its own past. docs/archive.md states it for users.
 
-1. A sensor's day is the median of its blocks' raw values and temperatures, if half of the day is there.
+1. A sensor's day is the median of its blocks' raw values and temperatures.
 2. Each week has a line in the temperature, through the days of the 52 weeks that ended two weeks before.
 3. A sensor drifts once `drift_days` judged days in a row lie further than `drift` from it, on one side.
-4. Its past begins after its last reset, and with its present baseline, channel and unit.
+4. While its alarm is active, it keeps the line that raised it, and drifts again at twice its last distance.
+5. Its past begins after its last reset, and with its present gauge.
 
 A check is made once a day, of every day for which medians have come since the last. It is saved as a note,
 from which the alarms rise. So a check needs no memory but the log, and the alarms need no archive.
 """
 
-from collections.abc import Iterator, Sequence
-from functools import lru_cache
-from typing import Final, NamedTuple
+from collections.abc import Callable, Iterator, Sequence
+from typing import Final, NamedTuple, Self
 
 import numpy as np
-import polars as pl
 from numpy.typing import NDArray
 
-from oddspan.alarms.drifts import DAY_MS, DriftCheck, StoredDrift
-from oddspan.archive.store import ArchiveStore, Sensors
+from oddspan.alarms.drifts import DAY_MS, DriftCheck, StoredDrift, doubled
+from oddspan.alarms.events import StoredAlarm
+from oddspan.archive.gauges import GaugeChanges, allowed_drifts
+from oddspan.archive.pasts import PAST_DAYS, SKIPPED_DAYS, Pasts, PastStarts
+from oddspan.archive.store import DAY_BLOCKS, ArchiveStore, Sensors
 from oddspan.log.decision import Ranges
-from oddspan.protocol.medians import BLOCK_MS
-from oddspan.site.lines import Floats, fit_lines
+from oddspan.site.lines import Floats
 from oddspan.site.model import Site
 
-DAY_BLOCKS: Final = DAY_MS // BLOCK_MS
-PAST_DAYS: Final = 364
-SKIPPED_DAYS: Final = 14
-"""Fewer let a line follow the damage before it has lasted for `drift_days`."""
-LEAST_DAYS: Final = 14
 USUAL_DELAY_DAYS: Final = 2
 """Medians that are later than a mesh's are judged at once. With less, a mesh would be checked all day."""
 MOST_DRIFTS: Final = 10_000
-"""Of one check, which must fit in a note. Further sensors rise on the next day."""
+"""Of one check, which must fit in a note. A further check follows at once."""
 _SENSORS_AT_ONCE: Final = 256
 
 
@@ -41,17 +37,27 @@ class DriftEnd(NamedTuple):
 
     sensors: Ranges
     time_ms: int | None
+    rose_ms: int = 0
+    drifts: Sequence[StoredDrift] = ()
+
+    @classmethod
+    def of(cls, alarm: StoredAlarm, ms_of_round: Callable[[int], int]) -> Self:
+        """A reset goes by its own side's time. Those of 0.5.0 have only the mesh's, which may be behind."""
+        rose_ms, time_ms = alarm.origin.time_ms or 0, None
+        if alarm.cleared is not None:
+            time_ms = max(alarm.cleared_ms or ms_of_round(alarm.cleared), rose_ms - 1)
+        return cls(alarm.last_rise.sensors, time_ms, rose_ms, alarm.drifts)
 
 
-class _Pasts(NamedTuple):
-    """Some sensors, and for each the first day and the first revision of its past."""
+class _Alarmed(NamedTuple):
+    """What its alarms mean for each sensor."""
 
-    sensors: Sensors
     first_days: Sensors
-    first_revisions: Sensors
-
-    def where(self, chosen: NDArray[np.bool_] | slice) -> "_Pasts":
-        return _Pasts(*(each[chosen] for each in self))
+    """The day after its last reset."""
+    last_days: Sensors
+    """It takes no later day's line."""
+    bars: Floats
+    """The multiple of `drift` that it must pass."""
 
 
 def due_days(store: ArchiveStore, site: Site, now_ms: int) -> range | None:
@@ -74,12 +80,10 @@ def due_days(store: ArchiveStore, site: Site, now_ms: int) -> range | None:
 
 
 class DriftRule:
-    """It only remembers the lines that it has fitted lately."""
+    """It only remembers what it can work out again."""
 
     def __init__(self, store: ArchiveStore) -> None:
-        self.store = store
-        self._lines: dict[tuple[int, bytes], Floats] = {}
-        """By the week's first day, and the gauges."""
+        self.store, self._pasts, self._changes = store, Pasts(store), GaugeChanges(store)
 
     def check(self, days: range, site: Site, ends: Sequence[DriftEnd]) -> DriftCheck:
         """Of the `due_days`."""
@@ -88,94 +92,65 @@ class DriftRule:
     def checking(self, days: range, site: Site, ends: Sequence[DriftEnd]) -> Iterator[DriftCheck | None]:
         """It gives None after each part of the work, so that a station can answer queries meanwhile."""
         last, notes = self.store.read.check, self.store.read.notes
-        first_day = last.first_day if last else days.start
-        days = range(days.start - 1, days.stop)  # One that lacks its last block is over only with the next.
-        # Late medians may have changed a line, and older lines are seldom needed again.
-        recent = range(days.stop - 3 * SKIPPED_DAYS, days.start + SKIPPED_DAYS + 1)
-        self._lines = {key: line for key, line in self._lines.items() if key[0] in recent}
+        first_day, changed_day = last.first_day if last else days.start, self.store.take_changed_day()
+        self._pasts.begin(changed_day)
+        self._changes.begin(changed_day)
         sensors = np.flatnonzero(site.measures(np.arange(site.sensors)))
-        sensors = sensors[np.array([bool(each.drift) for each in site.channels])[site.channels_of(sensors)]]
-        first_days, alarmed = _first_days(site, ends)
-        gauges = _Pasts(sensors, first_days[sensors], _first_revisions(site)[sensors])
-        found = list[StoredDrift]()
+        sensors = sensors[_drift_days(sensors, site) > 0]
+        alarmed, found = _alarmed(site, ends), list[StoredDrift]()
+        with_pasts = range(days.start - PAST_DAYS - 3 * SKIPPED_DAYS, days.stop + 1)
         for at in range(0, len(sensors), _SENSORS_AT_ONCE):
-            found += self._drifts(gauges.where(slice(at, at + _SENSORS_AT_ONCE)), days, first_day, site)
+            own = sensors[at : at + _SENSORS_AT_ONCE]
+            gauges = PastStarts(
+                own, alarmed.first_days[own], self._changes.first_revisions(own, with_pasts, site)
+            )
+            found += self._drifts(gauges, alarmed, days, first_day, site)
             yield None
-        drifts = sorted((each for each in found if not alarmed[each.sensor]), key=lambda each: -each.excess)
-        yield DriftCheck(notes, days.stop, first_day, drifts[:MOST_DRIFTS])
+        drifts = sorted(found, key=lambda each: -each.excess)[:MOST_DRIFTS]
+        needed = _drift_days(np.array([each.sensor for each in drifts], np.int64), site)
+        may_double = any(each.day + own < days.stop for each, own in zip(drifts, needed, strict=True))
+        # The rules of 0.5.0 raise no alarm again, and the same check must not be made for ever.
+        is_partial = (len(found) > len(drifts) or may_double) and not (last and last.drifts == drifts)
+        yield DriftCheck(notes, days.start if is_partial else days.stop, first_day, drifts, is_partial)
 
-    def _drifts(self, gauges: _Pasts, days: range, first_day: int, site: Site) -> Iterator[StoredDrift]:
-        """For each sensor, the first of these days that completes a run. Only gaps call for a longer look."""
-        usual = max(each.drift.days for each in site.channels if each.drift) + 7
+    def _drifts(
+        self, gauges: PastStarts, alarmed: _Alarmed, days: range, first_day: int, site: Site
+    ) -> Iterator[StoredDrift]:
+        """For each sensor, the first of these days that completes a run. Only gaps call for a longer look.
+
+        Its last day before them counts too, as one that lacks its last block is over only with a later one.
+        """
+        usual = max(each.drift.days for each in site.channels if each.drift) + 8
         for lookback in usual, usual + PAST_DAYS:
-            if not len(gauges.sensors):
+            if not len(sensors := gauges.sensors):
                 return
             span = range(days.start - lookback, days.stop)
-            values, celsius, levels, middles_c, slopes = self._judged(gauges, span, first_day, site)
-            expected = levels + np.where(np.isnan(middles_c), 0, slopes * (celsius - middles_c))
-            settings = [site.channels[channel].drift for channel in site.channels_of(gauges.sensors)]
-            sizes, shares, needed = np.array([(x.size, x.is_share, x.days) for x in settings if x]).T
-            allowed = sizes * np.where(shares, np.abs(levels), 1)
+            lined = np.minimum.outer(np.array(span), alarmed.last_days[sensors])
+            own = self._pasts.judged(gauges, span, lined - (lined - first_day) % 7, site)
+            allowed, away = allowed_drifts(sensors, own.levels, site), own.values - own.expected
             with np.errstate(invalid="ignore"):
-                runs, judged = _runs(np.sign(values - expected) * (np.abs(values - expected) > allowed))
-            runs[:lookback] = 0
-            complete = runs >= needed
+                runs, judged = _runs(np.sign(away) * (np.abs(away) > allowed * alarmed.bars[sensors]))
+            runs[judged < judged[lookback - 1]] = 0
+            complete = runs >= _drift_days(sensors, site)
             for column in np.flatnonzero(complete.any(0)).tolist():
                 at = int(complete[:, column].argmax()), column
                 yield StoredDrift(
-                    sensor=gauges.sensors.item(column),
+                    sensor=sensors.item(column),
                     revision=site.revision,
                     day=span[at[0]],
-                    value=values.item(at),
-                    expected=expected.item(at),
+                    value=own.values.item(at),
+                    expected=own.expected.item(at),
                     allowed=allowed.item(at),
-                    celsius=None if np.isnan(middles_c[at]) else celsius.item(at),
-                    per_kelvin=slopes.item(at),
+                    celsius=None if np.isnan(own.celsius[at]) else own.celsius.item(at),
+                    per_kelvin=own.slopes.item(at),
                 )
             gauges = gauges.where(~complete.any(0) & ((runs > 0) & (runs == judged)).any(0))
 
-    def _judged(self, gauges: _Pasts, days: range, first_day: int, site: Site) -> Floats:
-        """By day and sensor: the value, the temperature, and the three figures of its `_line`."""
-        weeks, key = np.array(days) - (np.array(days) - first_day) % 7, np.array(gauges).tobytes()
-        values, celsius = self._days(gauges, days, site)
-        wanted = np.unique(weeks[np.isfinite(values).any(1)]).tolist()
-        if unfitted := [week for week in wanted if (week, key) not in self._lines]:
-            first = unfitted[0] - SKIPPED_DAYS - PAST_DAYS
-            past = self._days(gauges, range(first, unfitted[-1] - SKIPPED_DAYS), site)
-            for week in unfitted:
-                self._lines[week, key] = _line(*past[:, week - unfitted[0] :][:, :PAST_DAYS])
-        unknown = np.full((3, len(gauges.sensors)), np.nan)
-        lines = np.stack([self._lines.get((week, key), unknown) for week in weeks], 1)
-        return np.array([values, celsius, *lines])
 
-    def _days(self, gauges: _Pasts, days: range, site: Site) -> Floats:
-        """The values and the temperatures, each by day and sensor. A day counts once it is over."""
-        rows = self.store.rows(gauges.sensors, range(days.start * DAY_BLOCKS, (days.stop + 7) * DAY_BLOCKS))
-        columns, day = np.searchsorted(gauges.sensors, rows["sensor"]), pl.col("block") // DAY_BLOCKS
-        is_own = pl.col("revision").is_between(pl.Series(gauges.first_revisions[columns]), site.revision)
-        is_own &= day.is_between(pl.Series(gauges.first_days[columns]), days.stop, "left")
-        is_over = day < (pl.col("block").max().over("sensor") + 1) // DAY_BLOCKS
-        figures = pl.col("value", "temperature")
-        found = (
-            rows.with_columns(column=columns, day=day)
-            .filter(is_own & is_over)
-            .group_by("column", "day")
-            .agg(pl.when(2 * figures.count() >= DAY_BLOCKS).then(figures.median()))
-        )
-        table = np.full((2, len(days), len(gauges.sensors)), np.nan)
-        table[:, found["day"] - days.start, found["column"]] = found.select(figures).to_numpy().T
-        return table
-
-
-def _line(values: Floats, celsius: Floats) -> Floats:
-    """Each sensor's level, the temperature at which it has that, and its slope. Without any, it is flat."""
-    paired = np.isfinite(values + celsius)
-    known = np.where(paired.any(0), paired, np.isfinite(values))
-    if not (enough := known.sum(0) >= LEAST_DAYS).any():
-        return np.full((3, len(enough)), np.nan)
-    days = np.stack([np.where(known, values, np.nan), np.where(known, celsius, np.nan), paired, known], 1)
-    line = fit_lines(days[known.any(1)])
-    return np.array([np.where(enough, line.level, np.nan), line.middle_c, line.per_kelvin])
+def _drift_days(sensors: Sensors, site: Site) -> NDArray[np.int64]:
+    """0 for a sensor whose channel has no `drift`."""
+    days = np.array([each.drift.days if each.drift else 0 for each in site.channels], np.int64)
+    return days[site.channels_of(sensors)]
 
 
 def _runs(sides: Floats) -> tuple[Sensors, Sensors]:
@@ -191,32 +166,15 @@ def _runs(sides: Floats) -> tuple[Sensors, Sensors]:
     return runs, judged.cumsum(0)
 
 
-def _first_days(site: Site, ends: Sequence[DriftEnd]) -> tuple[Sensors, NDArray[np.bool_]]:
-    """By sensor: the day after its last reset, and whether it is in an active alarm."""
-    days, alarmed = np.full(site.sensors, -(2**31)), np.zeros(site.sensors, bool)
-    for sensors, time_ms in ends:
+def _alarmed(site: Site, ends: Sequence[DriftEnd]) -> _Alarmed:
+    found = _Alarmed(np.full(site.sensors, -(2**31)), np.full(site.sensors, 2**31), np.ones(site.sensors))
+    for sensors, time_ms, rose_ms, drifts in ends:
+        bars, other_bar = doubled(drifts)
         for own in (slice(*span) for span in sensors):
             if time_ms is None:
-                alarmed[own] = True
+                found.last_days[own], found.bars[own] = rose_ms // DAY_MS - 1, other_bar
             else:
-                days[own] = days[own].clip(time_ms // DAY_MS + 1)
-    return days, alarmed
-
-
-@lru_cache(1)
-def _first_revisions(site: Site) -> Sensors:
-    """By sensor, the last that added it or changed its baseline, channel or unit, as for a new gauge."""
-
-    def gauges(then: Site, sensors: Sensors) -> NDArray[np.object_]:
-        units = np.array([each.unit for each in then.channels], object)[then.channels_of(sensors)]
-        terms = then.lanes_of, then.zeros, then.per_kelvin
-        return np.array([units, *(each(sensors) for each in terms)], object)
-
-    found = np.zeros(site.sensors, np.int64)
-    for new in site.lineage()[1:]:
-        assert new.previous
-        known = np.flatnonzero(new.previous.measures(np.arange(new.previous.sensors)))
-        known = known[new.measures(known)]
-        same = known[(gauges(new, known) == gauges(new.previous, known)).all(0)]
-        found[np.setdiff1d(np.arange(new.sensors), same)] = new.revision
+                found.first_days[own] = found.first_days[own].clip(time_ms // DAY_MS + 1)
+        if time_ms is None:
+            found.bars[[*bars]] = [*bars.values()]
     return found

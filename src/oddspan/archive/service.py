@@ -125,8 +125,7 @@ class StationArchive:
                 raise Unavailable("another station has made the check")
             if not (self._rule and self._rule.store is store):
                 self._rule = DriftRule(store)
-            rounds = ((each.last_rise.sensors, each.cleared) for each in alarms)
-            ends = [DriftEnd(own, None if end is None else times.ms_of_round(end)) for own, end in rounds]
+            ends = [DriftEnd.of(each, times.ms_of_round) for each in alarms]
             return self._rule.checking(now[2], now[1], ends)
 
         async for check in self.in_steps(begin):

@@ -19,14 +19,16 @@ import polars as pl
 from msgspec import Struct, msgpack
 from numpy.typing import NDArray
 
-from oddspan.alarms.drifts import DriftCheck
+from oddspan.alarms.drifts import DAY_MS, DriftCheck
 from oddspan.alarms.reading import ReadableLog, first_notes
 from oddspan.archive.notes import FILE, check_in, columns_in
 from oddspan.log.database import connect
 from oddspan.log.reader import StoreReader
+from oddspan.protocol.medians import BLOCK_MS
 
 Sensors = NDArray[np.int64]
 
+DAY_BLOCKS: Final = DAY_MS // BLOCK_MS
 BAND_SENSORS: Final = 128
 SPAN_BLOCKS: Final = 384
 """64 days. Larger tiles make one sensor's past slower to read, and smaller ones a month of all."""
@@ -70,7 +72,14 @@ class NotesRead(Struct):
     """Those that have rows."""
     check: DriftCheck | None = None
     unchecked: list[MedianNote] = []
-    """What has come since that last check for drift."""
+    """What has come since that last check for drift, or lay beyond its days."""
+
+    def take_check(self, check: DriftCheck) -> None:
+        self.check, stop = check, check.today * DAY_BLOCKS
+        if not check.is_partial:
+            ahead = (each for each in self.unchecked if each.last + 1 >= stop + DAY_BLOCKS)
+            left = [each._replace(first=max(each.first, stop)) for each in ahead if each.note < check.notes]
+            self.unchecked = left + [each for each in self.unchecked if each.note >= check.notes]
 
 
 class ArchiveStore:
@@ -80,6 +89,7 @@ class ArchiveStore:
         """Without a path, it uses a temporary file."""
         self._db = db = connect(path, mode) if path else sqlite3.connect("", check_same_thread=False)
         self._unfiled: list[pl.DataFrame] = []
+        self._changed_block = EVER.start
         try:
             if not db.execute("SELECT 1 FROM sqlite_master").fetchall():
                 db.executescript(_SCHEMA)
@@ -111,10 +121,15 @@ class ArchiveStore:
                 ends = blocks.min(), blocks.max(), rows["revision"].to_numpy().max()
                 read.unchecked.append(MedianNote(note.number, *map(int, ends)))
                 del read.unchecked[:-_UNCHECKED_NOTES]
+                self._changed_block = min(self._changed_block, read.unchecked[-1].first)
             elif check := check_in(note):
-                read.check = check
-                read.unchecked = [each for each in read.unchecked if each.note >= check.notes]
+                read.take_check(check)
             read.notes, read.digest = note.number + 1, note.digest
+
+    def take_changed_day(self) -> int:
+        """The earliest for which medians have come since the last call."""
+        block, self._changed_block = self._changed_block, EVER.stop
+        return block // DAY_BLOCKS
 
     @property
     def should_file(self) -> bool:

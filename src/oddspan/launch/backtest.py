@@ -184,9 +184,12 @@ class _Log:
             return
         (store := self._drift.store).read_through(self, self._tip.notes)
         if days := due_days(store, site, self._time_ms):
-            active = [DriftEnd(each.last_rise.sensors, None) for each in self.index.drift_alarms()]
+            active = [DriftEnd.of(each, lambda _: self._time_ms) for each in self.index.drift_alarms()]
             check, note_id = self._drift.check(days, site, active), check_id(store.read.check)
             self._note(note_id, msgspec.msgpack.encode(check))
+            if check.is_partial:
+                self._has_news()
+                self._check_drift(site)
 
     def _note(self, note_id: str, body: bytes) -> None:
         if note_id not in self._note_ids:
