@@ -58,7 +58,7 @@ class Telling:
                 stage.feed(LATE_S + 5, medians_first=round - 1 in script.feed_down)
                 if is_morning and round >= truth.first and "drift" in truth.traits:
                     stage.settle()
-                if round >= truth.first and self._dice.random() < 0.1:
+                if "follower" in self.ways and round >= truth.first and self._dice.random() < 0.1:
                     self._follow_values()
 
     def _follow_values(self):

@@ -58,6 +58,8 @@ def may_differ(figure, row, telling, served, wanted):
     ways = telling.ways
     if figure == AVAILABILITY:  # A report says that it does not count the time before the log's first round.
         return row[0].start < telling.script.first_timely
+    if figure == "answers on what is back":  # It is unknown if a revision may hide the damage.
+        return bool(ways & {"rename", "respell", "recalibrate"}) and (*row[:2], "unknown") in served[figure]
     if ways & LATE.keys():
         if figure in ("absences", "rises"):  # Such a sensor is unreached, and its pages wait for its records.
             return True

@@ -12,6 +12,7 @@ TRAITS = {
     "damage": "hangers fail, for a while or for good",
     "overloads": "cables pass their limits, alone or together",
     "swells": "an overload passes the wider limit in only a part of its time",
+    "lorries": "one cable is overloaded briefly, again and again",
     "drift": "hangers step by less than the threshold, after five sound weeks",
     "outages": "a logger is off, or a gauge gives no reading",
     "blackout": "all loggers are off at once",
@@ -62,6 +63,8 @@ class Truth:
         """Less their zeros, and NaN for no reading."""
         self.celsius = {logger: 10 + self._noise(logger) for logger in ("pier", "tower")}
         self.is_on = {logger: np.ones(self.rounds, bool) for logger in self.loggers}
+        self.lorries = None
+        """Their cable and their rounds."""
         for trait in (each for each in TRAITS if each in self.traits):
             getattr(self, f"_add_{trait}")(dice_for(seed, trait))
         for logger, own in self.loggers.items():
@@ -130,6 +133,11 @@ class Truth:
         values[spell] = 450
         start = spell.start + dice.choice([1, 12])
         values[start : start + 3] = 900, 1300, 900
+
+    def _add_lorries(self, dice):
+        sensor, rounds = dice.choice(CABLES), self.spell(dice, 50)[:: dice.choice([3, 7, 12])]
+        self.values[sensor][rounds] = dice.sample(range(810, 1100, 10), len(rounds))
+        self.lorries = sensor, rounds
 
     def _add_drift(self, dice):
         size = dice.choice([-30, 30])

@@ -38,6 +38,7 @@ WAYS = {
     "new_spool": "the feed's folder is lost",
     **RESTORES,
     **REVISIONS,
+    "follower": "a client pages through a sensor's values as they come",
     "small_bounds": "each bound of the code is so small that this site passes it",
     "small_spool": "the feed keeps the readings of only a few rounds, so this goes with no restore",
 }
@@ -109,6 +110,12 @@ class Script:
                 loggers = dice.choice([["pier"], ["tower"], truth.loggers])
                 self._delay(loggers, spell, lambda _, comes=comes: [comes])
                 self._steps.add(spell.stop)
+            if truth.lorries:  # All that shows the cable to be sound between two of them is late.
+                sensor, rounds = truth.lorries
+                first, last = sorted(dice.sample(rounds, 2))
+                loggers = [logger for logger, own in truth.loggers.items() if sensor in own]
+                self._delay(loggers, range(first + 1, last), lambda _: [last + 2])
+                self._steps.add(last)
         elif way == "shuffled":
             spell = self._spell(dice, 20, 60, 150)
 
