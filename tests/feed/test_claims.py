@@ -5,6 +5,7 @@ import json
 import pytest
 
 from harness.feeds import MOSQUITTO, Mosquitto, append, readings, wired_site
+from harness.known import known_issue, symptom
 from harness.made_servers import chirpstack, things_stack
 from harness.processes import until
 from oddspan.log.values import values_of
@@ -203,3 +204,26 @@ def test_what_a_source_s_ignore_had_listed_is_passed_over_though_it_is_read_late
         bench.run(20)
         bench.save()
     assert sorted({x for each, _ in bench.saved for x in readings(each)}) == [600, *wanted]
+
+
+@known_issue("a thermometer's line is read and deleted before the site has the gauge")
+def test_a_held_line_gets_its_temperature_from_a_thermometer_s_own_line(begin, path, tmp_path):
+    more = (
+        f'[sources.pier]\npaths = "{path}"\nsensor_column = "sensor"\nvalue_column = "value"\nthermometers = '
+    )
+    bench, _ = begin(more=more + '{T = ["H1"]}', columns={"per_kelvin": 5})
+    append(path, f"time,sensor,value\n{TIME},H1,701\n{TIME},H9,709\n{TIME},T,20\n")
+    assert judged(bench) == [601]
+    bench.save()
+    bench.revise(wired_site(tmp_path / "new", 9, more=more + '{T = ["H1", "H9"]}', columns={"per_kelvin": 5}))
+    found = judged(bench)
+    with symptom():
+        assert found == [601, 609]
+
+
+@known_issue("an uplink of ChirpStack goes by its gateway's clock")
+def test_an_uplink_whose_gateway_s_clock_has_gone_back_gets_the_server_s_time(begin):
+    message = chirpstack("H1", "2012-01-01T00:00:00Z", {"strain": 601}, rxInfo=[{"nsTime": TIME}])
+    (verdict, *_) = heard(begin, lora("chirpstack"), message).run(20)
+    with symptom():
+        assert verdict.time_ms == 1_805_961_600_000

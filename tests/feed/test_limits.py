@@ -178,3 +178,14 @@ def test_a_fast_logger_s_peak_is_the_highest_under_each_record_s_own_temperature
     rows = ({3: (800, 40), 7: (650, -10)}.get(n, (650, 10)) for n in range(1, 14))
     append(path, "".join(f"{logger.stamp(n / 30)},{x},{y}\n" for n, (x, y) in enumerate(rows, 1)))
     assert peaks(bench.run(200)) == [(0, [700])]
+
+
+def test_an_overload_in_a_first_backlog_excuses_no_outage_that_has_ended(begin, path):
+    bench, logger = begin(path.parent, at=100, more="high = 700")
+    append(path, table(logger, [(30 * n, 900 if n == 8 else 600) for n in range(10)]))
+    append(
+        path.with_name("deck.csv"),
+        "time,H5,H6\n" + "".join(f"{logger.stamp(n)},600,600\n" for n in (0, 7, 8)),
+    )
+    gap = bench.run()[3]
+    assert (gap.unreached, gap.awaited) == ([(4, 8)], [(6, 8)])

@@ -83,3 +83,8 @@ def test_each_record_is_read_under_its_own_head_though_the_columns_move(tmp_path
 
 def test_a_file_that_was_seen_with_only_its_head_is_not_taken_for_a_later_one(tmp_path):
     Trial(79190085, tmp_path, works=True, turns=True).play()
+
+
+@pytest.mark.parametrize("seed", [505, 509, 513, 517, 528])
+def test_each_record_of_loggers_whose_files_have_one_name_is_judged_once_or_held(tmp_path, seed):
+    Trial(seed, tmp_path, turns=True, namesakes=True).play()

@@ -52,9 +52,13 @@ class Lateness:
         is_fresh = (open_s >= 0) & (open_s < np.minimum(self.seconds, USUAL_LATE_S[1]))
         return np.asarray((now_s < time_s + self.seconds) | is_fresh)
 
-    def awaited(self, time_s: float, now_s: float) -> NDArray[np.bool_]:
-        """The sensors that it may still wait for, but for those that have fallen silent."""
+    def awaited(self, time_s: float, now_s: float, latest_s: NDArray[np.float64]) -> NDArray[np.bool_]:
+        """The sensors that it may still wait for, but for those that have fallen silent.
+
+        `latest_s` has the time of each one's latest record. A backlog that has gone past has left a true gap.
+        """
         silent_s = now_s - np.maximum(self._heard_s, self.started_s)
+        may_come = (latest_s <= time_s) | (now_s < time_s + self.seconds[:, 0])
         return np.asarray(
-            self.waits(time_s, 0, now_s)[:, 0] & (silent_s <= self.seconds[:, 0] + self._round_s)
+            self.waits(time_s, 0, now_s)[:, 0] & may_come & (silent_s <= self.seconds[:, 0] + self._round_s)
         )

@@ -327,7 +327,8 @@ class Rounds:
         self._advance(stop)
 
     def _awaited(self, place: int) -> NDArray[np.bool_]:
-        return self._lateness.awaited(self.cells.time_us(place) / SECOND_US, self._now_s)
+        time_s = self.cells.time_us(place) / SECOND_US
+        return self._lateness.awaited(time_s, self._now_s, self.cells.latest_us / SECOND_US)
 
     def _send_round(self, place: int, decision: Decision) -> None:
         if decision.unreached and (awaited := self._awaited(place)[self.cells.columns]).any():
