@@ -29,6 +29,8 @@ number, and other content lies there already, a like file must once have had the
 I first meant to give each file a pointer to the one before it by modification time. That would have cured seed 79190085 too. But a writer's clock can be set back, and `touch` reorders
 old copies, so it swaps one guess for another. The seed's cause was narrower: a head alone was taken as proof.
 
+The trials gained loggers whose files have one name. 0.5.0 fails 8 of the seeds 500 to 529 with them, two of those for its zeros, and this design none of 200 fresh ones.
+
 Two cases remain in which names decide. A lone copy in a neighbouring folder counts as an archive's. A numbered file counts as a copy once an earlier one has proved to be.
 
 ## The writer

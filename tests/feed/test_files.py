@@ -266,3 +266,15 @@ def test_a_file_that_is_packed_in_another_way_is_named(begin, path, name, more):
     bench, _ = begin(path.parent, more=more.format(path.parent))
     path.with_name(name).write_bytes(b"PK\3\4")
     assert bench.run() == [] and f"{name} is not read" in bench.warning
+
+
+def test_a_copy_that_was_changed_between_its_ends_is_read_beside_its_original(begin, path):
+    bench, logger = begin(path.parent, at=200)
+    text = "time,H1\n" + "".join(f"{logger.stamp(n)},{'ERR' if n == 100 else 600}\n" for n in range(200))
+    path.write_text(text)
+    bench.run(20)
+    path.with_name("pier.csv.1").write_text(text.replace("ERR", "901"))
+    for _ in range(3):
+        bench.feed.gather(bench.now_s, at_once=True)
+    assert not bench.feed.gather(bench.now_s, at_once=True)
+    assert [*map(readings, bench.run(20))] == [[901]]

@@ -4,30 +4,49 @@ A device that takes another's place is welcome. If two send in turn, nothing say
 round would take the nearer record of either. So their records are held, and the sensor is `unreached`.
 """
 
-from collections.abc import Container, Iterable
+from collections import defaultdict
+from collections.abc import Container
+from typing import NamedTuple
 
 from oddspan.feed.spool import FeedSpool
 
 
+class _Span(NamedTuple):
+    """Of one device's records for one sensor."""
+
+    first_us: int
+    before_us: int
+    """Of the last but one."""
+    last_us: int
+
+
 class Devices:
+    """Call `save` in each transaction."""
+
     def __init__(self, spool: FeedSpool) -> None:
         self._db = spool.db
+        self._spans = defaultdict[str, dict[str, _Span]](dict)
+        self._unsaved: set[tuple[str, str]] = set()
+        for sensor, device, *times in self._db.execute("SELECT * FROM devices"):
+            self._spans[sensor][device] = _Span(*times)
 
-    def namesake(
-        self, sensors: Iterable[str], device: str, time_us: int, ignored: Container[str]
-    ) -> str | None:
-        """Notes a record. Returns another device that has fed these sensors since this one's last record."""
-        found = None
-        for sensor in sensors:
-            sql = "SELECT device, first_us, before_us, last_us FROM devices WHERE sensor = ?"
-            spans = {row[0]: row[1:] for row in self._db.execute(sql, (sensor,))}
-            first_us, before_us, last_us = spans.pop(device, (time_us,) * 3)
-            if time_us > last_us:
-                before_us, last_us = last_us, time_us
-            row = sensor, device, min(first_us, time_us), before_us, last_us
-            self._db.execute("REPLACE INTO devices VALUES (?, ?, ?, ?, ?)", row)
-            since_us = min(before_us, time_us)
-            for other, (begun_us, _, ended_us) in spans.items():
-                if begun_us < time_us and ended_us >= since_us and other not in ignored:
-                    found = other
-        return found
+    def namesake(self, sensor: str, device: str, time_us: int, ignored: Container[str]) -> str | None:
+        """Notes a record. Returns another device that has fed its sensor since this one's last record."""
+        spans = self._spans[sensor]
+        first_us, before_us, last_us = spans.get(device) or (time_us,) * 3
+        if time_us > last_us:
+            before_us, last_us = last_us, time_us
+        spans[device] = _Span(min(first_us, time_us), before_us, last_us)
+        self._unsaved.add((sensor, device))
+        for other, span in spans.items():
+            is_in_turn = (
+                other != device and span.first_us < time_us and span.last_us >= min(before_us, time_us)
+            )
+            if is_in_turn and other not in ignored:
+                return other
+        return None
+
+    def save(self) -> None:
+        rows = ((sensor, device, *self._spans[sensor][device]) for sensor, device in self._unsaved)
+        self._db.executemany("REPLACE INTO devices VALUES (?, ?, ?, ?, ?)", rows)
+        self._unsaved.clear()

@@ -12,30 +12,29 @@ import os
 import time
 from collections import defaultdict
 from contextlib import suppress
-from functools import cache
 from pathlib import Path
 from typing import IO, Final, NamedTuple
 
-from msgspec import Struct, field, msgpack, structs
+from msgspec import msgpack, structs
 
 from oddspan.feed.checksums import Sum, Summer
 from oddspan.feed.claims import SourceClaims
+from oddspan.feed.cursor import Cursor
 from oddspan.feed.globs import (
     Listed,
     Rank,
     Watch,
     glob_of,
-    home_of,
     series_of,
     similar,
-    undated_home,
     unnumbered,
     unrotated,
 )
+from oddspan.feed.lineage import Lineage
 from oddspan.feed.listing import FileListing, Key, how_to_read
 from oddspan.feed.notices import Notices
 from oddspan.feed.sources import Wiring
-from oddspan.feed.spool import FILE_ROWS, FeedSpool, Layer, Piece, draw_id
+from oddspan.feed.spool import FILE_ROWS, FeedSpool, Layer, Piece
 from oddspan.feed.text import (
     A_STAMP,
     Opener,
@@ -57,38 +56,6 @@ WATCHED_S: Final = 10.0
 """After so long without a look, the feed has been away."""
 KEPT_CURSORS: Final = 64
 """Of files that are gone, but may turn up under other names."""
-
-
-class Cursor(Struct):
-    stream: int = field(default_factory=draw_id)
-    offset: int = 0
-    row: int = 1
-    mark: bytes = b""
-    inode: int = 0
-    modified_ns: int = 0
-    done: tuple[int, ...] = ()
-    """The file's version when it had nothing more to give."""
-    first: int = 0
-    """Where its text begins."""
-    dated: bool = True
-    """Its last line has a time, so it has come further than a head."""
-    target: bytes = b""
-    """Where the file really is."""
-    line_bytes: int = 0
-    """Of its longest line."""
-    source: bytes = b""
-    """The one that its stream began in."""
-    is_gone: bool = False
-    crc: int | None = None
-    """Of all its text before the offset. A cursor of 0.5.0 has none, until its file has been summed."""
-    version: tuple[int, ...] = ()
-    summed: tuple[int, ...] = ()
-    """The file's version when it was last read, and the last that had that sum."""
-    is_rewound: bool = False
-    """Its lines have changed. They are read again under the head that lay above them."""
-
-    def mark_in(self, file: IO[bytes]) -> bytes:
-        return mark_of(file, self.offset, self.line_bytes)
 
 
 class _Unended(NamedTuple):
@@ -120,8 +87,6 @@ class FileSources:
         self._unended: dict[Key, _Unended] = {}
         self._found: dict[Key, Listed] = {}
         """At the last look."""
-        self._rotating: set[Key] = set()
-        """The names that have lost their content at the last look."""
         self._looked_s = -math.inf
         self._unfinished: dict[Key, Listed] = {}
         """Those that had more to give at the last look."""
@@ -171,7 +136,6 @@ class FileSources:
         for key, (stat, _) in changed.items():  # A head alone fits the next file too.
             if (own := self._cursors.get(key)) and not own.dated and own.inode != stat.st_ino:
                 lost[key] = own
-        self._rotating = {*lost}
         self._move_cursors(strays, found, lost)
         kept = (x for key, x in self._cursors.items() if key in found and key not in lost)
         had = {(x.stream, x.row) for x in kept} if lost else set()
@@ -188,7 +152,8 @@ class FileSources:
             self._mind_unseen(key[1], found)
         self._mind_gone(gone, found)
         self.has_temperatures = any(layer == Layer.TEMPERATURES for layer, _ in found)
-        self._looked_s, self._found, self._plain = time.monotonic(), found, cache(self._plain_files)
+        self._looked_s, self._found = time.monotonic(), found
+        self._lineage = Lineage(self._cursors, self._kin, self._listing, found, {*lost})
 
         def age(key: Key) -> tuple[bool, int, bool, str]:
             (stat, watch), path = found[key], key[1]
@@ -215,7 +180,7 @@ class FileSources:
         """Two files that both grow must not share one. So it goes only to a copy, or after a move."""
         by_inode = {(layer, x.inode): x for (layer, _), x in self._cursors.items() if strays}
         left = [*lost.items()][-KEPT_CURSORS:]
-        for key in strays:
+        for key in (x for x in strays if not (x in self._cursors and self._cursors[x].is_rewound)):
             (layer, path), stat = key, found[key].stat
             copies = self._kin[layer, unrotated(path)] if unrotated(path) != os.path.basename(path) else ()
             others = [*map(self._cursors.__getitem__, copies), *(x for own, x in left if own[0] == layer)]
@@ -286,75 +251,6 @@ class FileSources:
         for key in (each for each in old[:-KEPT_CURSORS] if os.path.basename(each[1]) not in needed):
             self._keep(key, None)
 
-    def _predecessor(self, key: Key, listed: Listed, is_headless: bool) -> Cursor | None:
-        """A logger may write no header after a rotation, so a new file goes on in the stream of the last.
-
-        That is the one which had its name, or else the latest of the series through which a link moves.
-        """
-        (layer, path), (stat, watch), own = key, listed, self._cursors.get(key)
-        home, name = os.path.split(path)
-        names = (x for x in (unrotated(path), unnumbered(path)) if x != name and self._plain()[layer, x])
-        original, source = next(names, unrotated(path)), os.fsencode(watch.source)
-        written, series, kin = self._home(key, original), series_of(os.path.realpath(path)), list[Cursor]()
-        origins = [x for x in self._kin[layer, original] if os.path.basename(x[1]) == original != name]
-        origins = [x for x in origins if undated_home(x[1]) == written]
-        origins = [x for x in origins if os.path.dirname(x[1]) == home] or origins
-        if len(origins) == 1:
-            theirs = self._cursors[origins[0]]
-            has_left = origins[0] in self._rotating or theirs.is_gone
-            if (is_headless or has_left) and self._is_a_copy(key, origins[0], series):
-                return theirs
-            # Its head must not become that of the file which is still being written.
-            if not is_headless or own:
-                return own if own and own.stream != theirs.stream else None
-            written = undated_home(path)
-        if own:
-            return own
-        if series in self._listing.linked():
-            kin += (self._cursors[x] for x in self._kin[layer, series])
-        if is_headless or unrotated(path) == name:
-            named = self._kin[layer, unrotated(watch.path if watch.rank == Rank.FILE else path)]
-            own_named = [x for x in named if x[1] in watch.found or self._cursors[x].source == source]
-            if watch.rank != Rank.FILE:
-                own_named = self._written_in(written, own_named)
-            kin += map(self._cursors.__getitem__, own_named)
-        last = max(kin, key=lambda each: each.modified_ns, default=None)
-        return last if last and (is_headless or last.modified_ns <= stat.st_mtime_ns) else None
-
-    def _plain_files(self) -> dict[Key, set[str]]:
-        """By layer and name, the paths of all files that are there, or have been."""
-        named = defaultdict[Key, set[str]](set)
-        for layer, path in *self._found, *self._cursors:
-            named[layer, os.path.basename(path)].add(path)
-        return named
-
-    def _home(self, key: Key, original: str) -> str:
-        """The undated folder in which a file was written under that name."""
-        if os.path.basename(key[1]) == original:
-            return undated_home(key[1])
-        return home_of(key[1], self._plain()[key[0], original])
-
-    def _written_in(self, home: str, keys: list[Key]) -> list[Key]:
-        """Copies outside that folder count only if it has none, as their own original may be yet to come."""
-        own = [x for x in keys if home in (undated_home(x[1]), self._home(x, unrotated(x[1])))]
-        return [x for x in own if f"{undated_home(x[1])}/".startswith(f"{home}/")] or own
-
-    def _is_a_copy(self, key: Key, origin: Key, series: str) -> bool:
-        """Whether a file whose content is new has been rotated from that one.
-
-        A number or another folder may be another logger's, unless a like file has had that one's content.
-        """
-        (layer, path), stream = key, self._cursors[origin].stream
-        if unrotated(path) != os.path.basename(origin[1]):
-            numbered = (x for x in self._kin[layer, series] if unrotated(x[1]) != unnumbered(x[1]))
-            own = self._cursors.get(key)
-            return any(self._cursors[x].stream == stream for x in numbered) and (
-                not own or own.stream == stream
-            )
-        beside = (x for x in self._kin[layer, unrotated(path)] if undated_home(x[1]) == undated_home(path))
-        streams = {self._cursors[x].stream for x in beside}
-        return stream in streams or not streams
-
     def _last_row(self, stream: int) -> int:
         sql = "SELECT max(row) FROM {} WHERE stream = ?"
         db, tables = self._spool.db, ("cursors", "pieces", "openings")
@@ -389,7 +285,7 @@ class FileSources:
                         before.stream, row=before.row - before.row % FILE_ROWS + 1, source=before.source
                     )
                 else:
-                    before = self._successor(self._predecessor(key, listed, is_headless), watch)
+                    before = self._successor(self._lineage.predecessor(key, listed, is_headless), watch)
                 before.first = before.offset = first
                 before.mark, before.dated = before.mark_in(file), False
                 before.crc, before.summed = 0, version_of(stat)

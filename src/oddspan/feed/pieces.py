@@ -165,6 +165,7 @@ class PieceReader:
             self._came_us, self._is_again = came_us or now_us, is_again
             deliveries += self._together(own, came_us or (now_us if is_sure else None))
         self._autumn.save(now_us)
+        self._devices.save()
         for piece, settings in (pinned := [*self._loggers.save()]):
             if not (declared := self._pins.declared(piece)) or not declared.name:
                 self._pins.tell(piece, f"has shown {as_toml(settings)}")
@@ -396,12 +397,14 @@ class PieceReader:
         return True
 
     def _refuse_namesakes(self, layout: ColumnLayout, found: Row, device: str, time_us: int) -> None:
-        own = (x.bearers[-1] for x in found.outlets if x.layer == Layer.READINGS)
-        sensors, stated = frozenset(self._roster.names[each] for each in own), layout.declared.stated
-        if other := self._devices.namesake(sensors, device, time_us, stated.ignore or ()):
-            cause = f"the devices {' and '.join(sorted([device, other]))} both send as {min(sensors)}"
-            cure = f"for the one that is not this site's, {how_to_add(stated, ignore=['ITS EUI'])}"
-            raise FaultError(Fault(f"{cause}; {cure}", (), frozenset([min(sensors), device])))
+        stated, fault = layout.declared.stated, None
+        for sensor in (self._roster.names[x.bearers[-1]] for x in found.outlets if x.layer == Layer.READINGS):
+            if other := self._devices.namesake(sensor, device, time_us, stated.ignore or ()):
+                cause = f"the devices {' and '.join(sorted([device, other]))} both send as {sensor}"
+                cure = f"for the one that is not this site's, {how_to_add(stated, ignore=['ITS EUI'])}"
+                fault = fault or Fault(f"{cause}; {cure}", (), frozenset([sensor, device]))
+        if fault:
+            raise FaultError(fault)
 
     # What is left
 
