@@ -112,11 +112,14 @@ if __name__ == "__main__":
     parser.add_argument("--upsets", action="store_true", help="restores and cuts, timed to the revisions")
     parser.add_argument("--bridges", action="store_true", help="uneven links, and several of their troubles")
     parser.add_argument("--scaled", action="store_true", help="small clusters and short shifts on any site")
+    parser.add_argument("--odd", action="store_true", help="hubs, files and rings, and many dead gateways")
     options = parser.parse_args()
     fixed = {"revisions": options.revisions, "bridge": options.bridges} | (
         {"protocol": options.protocol} if options.protocol else {}
     )
     fixed["scaled"] = options.scaled
+    if options.odd:  # Its seeds draw their own revisions.
+        fixed = {key: value for key, value in fixed.items() if value} | {"odd": True}
     fixed |= EVERYTHING if options.upsets else {}
     if options.seed is not None:
         describe([simulate(options.seed, tell=print, **fixed)])

@@ -6,6 +6,7 @@ import numpy as np
 from scipy.sparse import coo_array
 from scipy.sparse.csgraph import dijkstra
 
+from harness.soak import shapes
 from harness.soak.bridges import CREW_BATTERIES, SOUND_LOSS
 from oddspan.protocol.radio import FREQUENCIES
 
@@ -44,6 +45,10 @@ class MeshFaults:
             self._wander()
         if "crew" in scenario.traits:
             self._crew()
+        if scenario.dead_gateways:
+            self._dead_gateways()
+        if scenario.shape == "girder":
+            self._deaf_hub()
         if scenario.capacity_mah:
             self._keep_batteries_full()
         self.events.sort(key=lambda event: event[0])
@@ -120,6 +125,26 @@ class MeshFaults:
             stop = min(self._calm, start + rng.randrange(slots // 3, 4 * slots))
             self._off(start, stop, [first + place])
             self.events.append((stop, "battery_change", first + place))
+
+    def _dead_gateways(self):
+        """No other fault gives them their power back early."""
+        scenario, start = self._scenario, self._spell()[0]
+        dead = self._random.sample(range(scenario.sensors, len(scenario.positions)), scenario.dead_gateways)
+        self.events = [
+            (slot, action, node, *rest)
+            for slot, action, node, *rest in self.events
+            if not (action == "gateway_on" and node in dead and slot >= start)
+        ]
+        self.events += [(start, "gateway_off", node) for node in dead]
+        if not shapes.stay_dead(scenario):
+            self.events += [(self._calm, "gateway_on", node) for node in dead]
+        self.kinds.append("dead_gateways")
+
+    def _deaf_hub(self):
+        """With the last fault the first hub loses its gauges for good, and the others must seat them."""
+        gauges = [b for a, b in self._scenario.links if a == 0 and b < self._scenario.sensors]
+        self.events += [(self._calm, "link_loss", 0, gauge, 1) for gauge in gauges]
+        self.kinds.append("deaf_hub")
 
     def _wrong_survey(self):
         for link in self._scenario.links:

@@ -43,9 +43,12 @@ class Plan:
         """By number, from one round's values. NaN for none."""
         steps = np.full(self.sensors, np.nan)
         for sensor in self.roster:
-            resolution = self.channels[self.channel[sensor]]["resolution"]
-            step = np.rint((values[self.twin[sensor]] - self.zero[sensor]) / resolution)
-            steps[self.numbers[sensor]] = step if -(2**31) <= step < 2**31 else np.nan
+            channel, value = self.channels[self.channel[sensor]], values[self.twin[sensor]]
+            low, high = channel.get("range") or (-np.inf, np.inf)
+            step = np.rint((value - self.zero[sensor]) / channel["resolution"])
+            steps[self.numbers[sensor]] = (
+                step if low <= value <= high and -(2**31) <= step < 2**31 else np.nan
+            )
         return steps
 
     def peers(self, node):

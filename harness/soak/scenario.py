@@ -8,7 +8,7 @@ from unittest.mock import patch
 import numpy as np
 
 from harness.sites import random_mesh, write_site
-from harness.soak import bridges
+from harness.soak import bridges, shapes
 from harness.soak.mesh_faults import MeshFaults
 from harness.soak.revisions import KINDS, Revisions
 from oddspan.detect import cost, plan, refine
@@ -68,6 +68,10 @@ class Scenario:
         self.traits = fixed.get("traits", bridges.draw_traits(seed)) if self.bridge else ()
         if self.bridge:
             bridges.reshape(self)
+        self.dead_gateways, self.ranges = 0, False
+        """So many die together. With `ranges`, channels have a `range`."""
+        if fixed.get("odd"):
+            shapes.reshape(self)
         vars(self).update(fixed)
         if self.revisions:
             # A revision may take away the very links that lasting faults have left sound.
@@ -75,8 +79,13 @@ class Scenario:
         self.rounds = self.stormy_rounds + RECOVERY_ROUNDS
         query = bridges.dear_query if "dear_queries" in self.traits else _query
         self.channels = {f"c{index}": query(rng) for index in range(rng.choice([1, 1, 2, 3]))}
+        if self.ranges:
+            shapes.draw_ranges(self)
         if self.bridge:
             self.positions, self.losses = bridges.mesh(self)
+        elif self.shape in shapes.SHAPES:
+            self.positions, links = shapes.mesh(self)
+            self.losses = dict.fromkeys(links, self.loss)
         else:
             self.positions, links = random_mesh(self.shape, self.sensors, self.gateways, seed, self.degree)
             self.losses = dict.fromkeys(links, self.loss)
@@ -94,6 +103,7 @@ class Scenario:
             f"restless {self.restless}, stations {self.stations}, "
             f"hosts {self.hosts}, speed {self.speed:.3g}; {self.stormy_rounds} rounds with "
             f"{self.mesh_faults} mesh and {self.process_faults} cluster faults each"
+            + f"; {self.dead_gateways} gateways die together" * bool(self.dead_gateways)
             + "".join(f"; {kind}" for kind in (*self.traits, *self.upsets))
             + "".join(f"; in round {plan.round} {' '.join(plan.kinds)}" for plan in self.script.plans[1:])
         )
