@@ -78,3 +78,15 @@ def test_a_refusal_never_names_a_revision_that_was_not_yet_due():
 
 def test_every_sensor_is_back_though_a_parent_has_a_wrong_slot_for_its_letters():
     assert simulate(710069, revisions=3, process_faults=0, **EVERYTHING).statuses["complete"]
+
+
+def test_a_cut_off_host_is_not_heard_while_its_sensors_have_other_ranges():
+    """The revision moves sensors between channels, and the letters reach them by radio."""
+
+    def two_ranges(scenario):
+        query = {"k": 3, "threshold": 40, "top": 5}
+        scenario.channels = {"low": query | {"range": [-(10**9), 0]}, "high": query | {"range": [1, 10**9]}}
+
+    fixed = CALM | {"upsets": ["cut_off_host"], "revisions": 1, "revision_kinds": ["other_channels"]}
+    with patch("harness.soak.shapes.draw_ranges", two_ranges):
+        assert sum(simulate(seed, ranges=True, **fixed).faults["cut_off_host"] for seed in range(4)) == 4

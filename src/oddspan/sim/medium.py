@@ -59,7 +59,7 @@ class World:
     resolutions: NDArray[np.float64] | None = None
     retired: Set[int] = frozenset()
     manner: str = ""
-    """The `[readings]` by which its values were read."""
+    """Stands for all that decides its `values`, and that no letter tells a sensor."""
     medians: SiteMedians | None = None
 
 

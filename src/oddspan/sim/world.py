@@ -1,5 +1,6 @@
 """Setting a site, or one host's share of it, up for the medium."""
 
+import hashlib
 import random
 from collections.abc import Callable, Iterable, Mapping
 
@@ -8,6 +9,7 @@ from numpy.typing import NDArray
 
 from oddspan.protocol.radio import Firmware
 from oddspan.protocol.settings import Settings
+from oddspan.settings.relays import RELAY
 from oddspan.sim.links import LossyLinks
 from oddspan.sim.medians import HostMedians, SiteMedians
 from oddspan.sim.medium import World
@@ -60,10 +62,19 @@ def build_world(
         values=values,
         temperatures=temperatures,
         resolutions=site.resolutions(nodes.clip(max=site.sensors - 1)),
-        manner=site.gauges.manner if site.gauges else "",
+        manner=_manner(site),
         retired=frozenset(addresses[~site.side().in_use(nodes)].tolist()),
         medians=SiteMedians(site.side(), medians) if medians else None,
     )
+
+
+def _manner(site: Site) -> str:
+    """A sensor's value is sifted by its channel on its own host, whichever letter the sensor has had."""
+    nodes, ranges = site.typical_nodes(), sorted({each.range for each in site.channels if each.range})
+    places = [1 + ranges.index(each.range) if each.range else 0 for each in site.channels]
+    sifted = np.array([*places, RELAY], np.int8)[site.channels_of(nodes[nodes < site.sensors])]
+    digest = hashlib.sha256(sifted.tobytes().rstrip(b"\0")).hexdigest()
+    return ascii((site.gauges.manner if site.gauges else "", site.settings.bridge, ranges, digest))
 
 
 def _addressed(site: Site, event: FaultEvent) -> FaultEvent:
