@@ -1,5 +1,7 @@
 """Where a readings file joins a log: what is played unasked, what is asked, and that the answers work."""
 
+import threading
+import zlib
 from collections import Counter
 from contextlib import nullcontext
 from datetime import UTC, datetime, timedelta, timezone
@@ -14,6 +16,7 @@ from msgspec import msgpack, structs
 
 from harness.downloads import DAY, STEP, Rig, answer, live, write_download
 from harness.log.stations import BrokenPromise
+from harness.processes import until
 from oddspan.api.times import unix_ms
 from oddspan.downloads.bookmarks import RecordBookmarks
 from oddspan.errors import UserError
@@ -1137,3 +1140,18 @@ def test_a_further_revision_opens_the_tables_of_no_earlier_one(tmp_path):
     with patch("oddspan.site.revised.open_files", wraps=open_files) as opened:
         assert checksums.roster_of(history.site) == 0
     assert opened.call_count <= 1
+
+
+def test_a_hung_disk_holds_no_host_up_and_gets_the_last_tally_in_the_end(tmp_path):
+    tallies, is_back, written = FileTallies(tmp_path), threading.Event(), []
+
+    def hung(path, content):
+        is_back.wait(60)
+        written.append(msgpack.decode(zlib.decompress(content)))
+
+    with patch.multiple("oddspan.sim.host.tally", write_whole=hung, _WRITE_S=0.01):
+        for tally in "first", "last":
+            tallies.save({1: tally})
+        assert (written, tallies.load(1)) == ([], "last")
+        is_back.set()
+        until(lambda: written[-1:] == [{1: "last"}])

@@ -4,6 +4,8 @@ import logging
 import zlib
 from collections import deque
 from collections.abc import Iterator, Sequence
+from concurrent.futures import Future
+from contextlib import suppress
 from dataclasses import replace
 from functools import cached_property
 from itertools import compress
@@ -19,10 +21,12 @@ from oddspan.downloads.bookmarks import Bookmark, RecordBookmarks
 from oddspan.readings.timeline import Timeline
 from oddspan.readings.times import Times
 from oddspan.runtime.files import write_whole
+from oddspan.runtime.threads import Threads
 
 log = logging.getLogger(__name__)
 
 _FILE: Final = "played"
+_WRITE_S: Final = 2.0
 
 
 class FileRows(Struct, frozen=True):
@@ -176,8 +180,12 @@ class FileTallies:
 
     def __init__(self, *folders: Path) -> None:
         self._paths = [folder / _FILE for folder in folders]
+        self._writer = Threads("tally")
+        self._writing: tuple[Future[None], dict[int, FileTally]] | None = None
 
     def load(self, placing: int) -> FileTally | None:
+        if self._writing and not self._writing[0].done():
+            return self._writing[1].get(placing)
         for path in self._paths:
             try:
                 saved = msgspec.msgpack.decode(zlib.decompress(path.read_bytes()), type=dict[int, FileTally])
@@ -191,6 +199,13 @@ class FileTallies:
         return None
 
     def save(self, tallies: dict[int, FileTally]) -> None:
+        """Rounds wait for this. So a slow write goes on by itself, and none behind it is awaited."""
+        is_stuck = self._writing and not self._writing[0].done()
+        self._writing = self._writer.submit(self._write, tallies), tallies
+        with suppress(TimeoutError):
+            self._writing[0].result(0 if is_stuck else _WRITE_S)
+
+    def _write(self, tallies: dict[int, FileTally]) -> None:
         for path in self._paths[:1]:
             try:
                 write_whole(path, zlib.compress(msgspec.msgpack.encode(tallies)))
