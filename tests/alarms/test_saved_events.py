@@ -196,3 +196,37 @@ def test_a_station_is_not_said_to_serve_until_it_serves_alarms(tmp_path, monkeyp
         judging.set()
         eventually(lambda: get(f"{url}/api/status")["serving"])
         assert len(get(f"{url}/api/alarms")["alarms"]) == 1
+
+
+def test_findings_that_a_long_stretch_of_notes_follows_are_not_saved_again(tmp_path, monkeypatch):
+    monkeypatch.setattr("oddspan.history.index._NOTES_AT_ONCE", 4)
+    log = Log(small_site(tmp_path))
+    log.save(outliers=[4], times=3)
+    own = AlarmIndex(None, lambda: log.history)
+    own.advance(FakeBackend(log), 3, 0)
+    log.save_note(*as_notes(own.owed()))
+    for _ in range(9):
+        log.save_note(b"of another kind")
+    own.advance(FakeBackend(log), 3, log.tip.notes)
+    assert not own.owes
+
+
+@pytest.mark.parametrize("own_rounds", [3, 6, 9], ids=["behind the log", "level with it", "ahead of it"])
+def test_a_log_in_which_0_5_0_saved_findings_twice_goes_on(tmp_path, own_rounds):
+    """The log has the findings of six rounds. The station then saved all that it had found, after those."""
+
+    def found(rounds):
+        own = AlarmIndex(None, lambda: log.history)
+        own.advance(FakeBackend(log), rounds, 0)
+        return own.owed()
+
+    log = Log(small_site(tmp_path))
+    for count in range(1, 5):
+        log.save(outliers=range(count), times=3)
+    saved, own = found(6), found(own_rounds)
+    for findings in saved, Findings(saved.end, own.end, own.found):
+        log.save_note(*as_notes(findings))
+    events = save_findings(log).events(0, 99)
+    assert [(each.number, each.event.alarm.id) for each in events] == [
+        (n + 1, f"outlier-{n}-{3 * n + 2}") for n in range(4)
+    ]

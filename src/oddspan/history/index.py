@@ -38,7 +38,7 @@ CHECKPOINT_LISTINGS: Final = 100_000
 A large checkpoint waits for half as many as it has bytes, and so adds under half to what the rounds take.
 """
 
-_VERSION: Final = 48
+_VERSION: Final = 49
 _RECALLED_DELAYS: Final = 8
 """So many times `on_rounds` before an earlier release's checkpoint show how far its counts had got."""
 _NOTES_AT_ONCE: Final = 2048
@@ -143,7 +143,9 @@ class AlarmIndex(Episodes):
     def owes(self) -> bool:
         if self.progress.filed.blocked or (self.converted and self._conversion):
             return False
-        return bool(self.converted or self.progress.unsaved or self._owes_checkpoint)
+        # Amid a long stretch of notes, it may have read findings that it has not held against its own yet.
+        goes_on = self.settled[2:] == self.progress.filed.mark[2:]
+        return bool(self.converted or (goes_on and (self.progress.unsaved or self._owes_checkpoint)))
 
     def owed(self) -> Findings | None:
         """What the log should save next."""

@@ -100,7 +100,7 @@ class FindingTables:
             self._take_start(entry, note.rounds_before)
         else:
             findings = self._take_part(entry) if isinstance(entry, FindingsPart) else entry
-        if findings and findings.start == filed.mark:
+        if findings and findings.start == filed.mark and findings.end.records >= filed.mark.records:
             self.take(findings)
             filed.parts = {}
         elif findings and findings.start.records > filed.mark.records:
@@ -112,8 +112,15 @@ class FindingTables:
     def take(self, findings: Findings) -> None:
         """They begin at the mark. The tables have them after the next `commit`."""
         filed, number, lifted = self._filed, findings.start.events, self._filed.sequence
-        for body in findings.found:
-            number += self._file(_FINDING.decode(body), number + 1)
+        found = [*map(_FINDING.decode, findings.found)]
+        # 0.5.0 could put findings in front that were saved already. The webhook may have had their numbers.
+        repeated = sum(map(_count, found)) - (findings.end.events - number)
+        for finding in found:
+            if repeated > 0:
+                repeated -= _count(finding)
+                filed.sequence += SPACING * _count(finding)
+            else:
+                number += self._file(finding, number + 1)
         filed.sequence += SPACING * (findings.end.events - number)
         filed.mark = findings.end
         if findings.state:
@@ -218,6 +225,10 @@ class FindingTables:
             self.commit()
             self._db.execute("UPDATE events SET sequence = sequence + ?", (rise,))
         filed.sequence, filed.numbered = filed.sequence + rise, True
+
+
+def _count(finding: Finding) -> int:
+    return len(finding.events) + bool(finding.works)
 
 
 def _row(name: str, alarm: StoredAlarm) -> tuple[object, ...]:
