@@ -1,16 +1,19 @@
 """Throws seeded faults at the stations, and counts the seeds on which each planted bug shows.
 
-python -m benchmarks.replica_faults [--first 0] [--seeds 1000] [--planted] [--changes]
+python -m benchmarks.replica_faults [--first 0] [--seeds 1000] [--planted] [--changes | --runbook]
 """
 
 import argparse
 import logging
 from collections import Counter
+from pathlib import Path
+from tempfile import TemporaryDirectory
 from unittest.mock import patch
 
 from harness.log import planted
 from harness.log.changes import simulate_changes
 from harness.log.faults import simulate
+from harness.log.runbook import simulate_runbook
 from harness.log.stations import BrokenPromise
 from oddspan.log import node
 from oddspan.log.replica import Replica
@@ -35,6 +38,18 @@ def sound(seeds, simulate):
     print(", ".join(f"{kind} {count:,}" for kind, count in faults.most_common()))
 
 
+def operated(seeds):
+    steps = Counter()
+    for seed in seeds:
+        with TemporaryDirectory() as folder:
+            try:
+                steps.update(line.split()[1] for line in simulate_runbook(seed, Path(folder)).told)
+            except Exception as error:
+                error.add_note(f"seed {seed}")
+                raise
+    print(f"{len(seeds):,} seeds:", ", ".join(f"{kind} {count:,}" for kind, count in steps.most_common()))
+
+
 def buggy(seeds, simulate):
     for name, bug in vars(planted).items():
         if getattr(bug, "__module__", None) == planted.__name__ and not issubclass(bug, Trust):
@@ -55,7 +70,11 @@ if __name__ == "__main__":
     parser.add_argument("--seeds", type=int, default=1000)
     parser.add_argument("--planted", action="store_true")
     parser.add_argument("--changes", action="store_true", help="of membership, with a copy")
+    parser.add_argument("--runbook", action="store_true", help="its procedures, on real stores")
     options = parser.parse_args()
     logging.disable()
     seeds = range(options.first, options.first + options.seeds)
-    (buggy if options.planted else sound)(seeds, simulate_changes if options.changes else simulate)
+    if options.runbook:
+        operated(seeds)
+    else:
+        (buggy if options.planted else sound)(seeds, simulate_changes if options.changes else simulate)

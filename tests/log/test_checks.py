@@ -6,6 +6,7 @@ from harness.log import planted
 from harness.log.changes import simulate_changes
 from harness.log.explorer import PAIR, Bounds, Explorer, Violation
 from harness.log.faults import simulate
+from harness.log.runbook import simulate_runbook
 from harness.log.stations import BrokenPromise
 from oddspan.log import node, prospect
 
@@ -113,6 +114,26 @@ def test_changes_of_membership_amid_random_faults_break_no_promise(seed):
     stations, faults, _ = simulate_changes(seed)
     assert len(stations.rounds) > 90
     assert faults.total() > 10
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_the_runbooks_procedures_amid_faults_change_no_round_unless_a_command_said_so(seed, tmp_path):
+    assert simulate_runbook(seed, tmp_path).site.rounds
+
+
+def test_the_simulated_operator_finds_a_loss_after_an_order_to_go_on(monkeypatch, tmp_path):
+    monkeypatch.setattr(node, "Replica", planted.NeverAsksTheStationThatIsLeftOut)
+    with pytest.raises(BrokenPromise, match="serves another"):
+        for seed in range(1, 400, 8):  # Three stations, and no copy.
+            simulate_runbook(seed, tmp_path / str(seed), steps=1, only="recall")
+
+
+def test_the_simulated_operator_finds_a_log_that_begins_again_beside_a_copy(monkeypatch, tmp_path):
+    monkeypatch.setattr(node, "Replica", planted.TakesItsOwnTermForANewLog)
+    monkeypatch.setattr(node, "Trust", planted.ForgetsTheTermOfItsLog)
+    with pytest.raises(BrokenPromise, match="serves another round 0"):
+        for seed in range(4, 400, 8):  # Two stations and a copy.
+            simulate_runbook(seed, tmp_path / str(seed), steps=3, only="lose")
 
 
 def test_a_seed_repeats_its_run():

@@ -10,7 +10,7 @@ from oddspan.log.membership import Membership
 from oddspan.log.messages import Heartbeat, Standing
 from oddspan.log.record import Identity
 from oddspan.log.replica import Replica, Role
-from oddspan.log.trust import DISOWNS
+from oddspan.log.trust import EMPTIED
 from oddspan.protocol.names import Names, RoundName, merged
 
 
@@ -150,7 +150,7 @@ def _hindrance(
             f" {explained(unanswered)}. If that is gone for good, see `oddspan replace-station`"
         )
     if unanswered:
-        named = sorted({*unanswered, *(peer for peer, why in strangers.items() if why == DISOWNS)})
+        named = sorted({*unanswered, *(peer for peer, why in strangers.items() if why.endswith(EMPTIED))})
         return unanswered, f"after a start it must hear from every other voter: {explained(named)}"
     saved = replica.state.saved
     ahead = [

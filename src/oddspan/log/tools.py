@@ -236,7 +236,8 @@ def prepare_replacement(
         identity = _agreed(logs)
         prospect = _prospect(name, survivors, identity, state)
         if {*(members := prospect.members.stations)}.isdisjoint((name, *survivors)):
-            raise UserError(f"this is {ANOTHER_CLUSTER} {', '.join(members)}")
+            advice = "If the present ones have taken their places, see `oddspan promote`"
+            raise UserError(f"this is {ANOTHER_CLUSTER} {', '.join(members)}. {advice}")
         disks = _merged({str(folder): store.disks()} | {name: beat.disks for name, beat in survivors.items()})
         states = {name: (beat.disks, beat.report.state) for name, beat in survivors.items()}
         for other, held in ({str(folder): (store.disks(), state)} | states).items():

@@ -15,7 +15,8 @@ from oddspan.log.transfer import Transfer
 
 log = logging.getLogger(__name__)
 
-DISOWNS: Final = "says that this station holds rounds whose loss was accepted, so it must be emptied"
+EMPTIED: Final = "must be emptied"
+"""How a fault ends that only an operator can mend."""
 _MEETING_S: Final = 3.0
 """Every station that is running has been heard this long after a start."""
 
@@ -80,14 +81,14 @@ class Trust:
         """Why not even what this peer says of the disks may be believed."""
         mine, theirs = self.disks, beat.disks
         if mine.parted_from(theirs):
-            return "knows of other replacements than this station, so the outdated one must be emptied"
+            return f"knows of other replacements than this station, so the outdated one {EMPTIED}"
         if mine.outdates(peer, theirs, beat.report.state.lost):
             return "runs on a disk that was replaced"
         if mine.gave_up(theirs, beat.report.state, peer in self._replica.members.voters):
-            return "holds rounds whose loss was accepted, so it must be emptied"
+            return f"holds rounds whose loss was accepted, so it {EMPTIED}"
         their_members = beat.report.state.members or Membership(self._replica.founders)
         if theirs.gave_up(mine, self._replica.state, self._name in their_members.voters):
-            return DISOWNS
+            return f"says that this station holds rounds whose loss was accepted, so it {EMPTIED}"
         return None
 
     def strangeness(self, peer: str, beat: Heartbeat) -> str | None:
@@ -108,7 +109,7 @@ class Trust:
         if self.disks.outdates(self._name, self.disks):
             return "knows of a later disk of this station"
         if (peer, beat.report.start) in self.forked:
-            return "has saved other rounds than this station, so one of them must be emptied"
+            return f"has saved other rounds than this station, so one of them {EMPTIED}"
         return None
 
     def _contradicts(self, state: State, transfer: Transfer) -> bool:
