@@ -35,3 +35,22 @@ An old copy of a disk that does not say so can still lose rounds while the stati
 If c is cut off for a minute and b then dies, a and c wait for `go-on-without`. A survivor that has not restarted holds every save, so it seemed that it could give that word itself.
 But the word opens the one window in which an old copy of a single disk loses rounds, and today only an operator who has been told so opens it. a also cannot tell b's death from
 a cut, so b could go on serving as if it had all. The wait stays.
+
+## What the checks cover
+
+The explorer now runs the real choice of a log beside a copy, tries empty disks and backups after a waiver, and holds the tool's "nothing is lost" against the truth.
+It found no violation in these states. One station leads at the beginning.
+
+| faults | states |
+|---|---|
+| A pair, a waiver, a change, an empty disk | 417,544 |
+| The same with a backup from any moment | 349,336 |
+| A pair, two waivers, a change, an empty disk, and no round | 995,235 |
+| Two stations and a copy, a campaign, and both disks emptied at once | 207,992 |
+| Three stations, and all three disks emptied at once | 225,263 |
+
+It has no `promote`, no accepted loss, and none of the disks' numbers and claims. `benchmarks.replica_faults --runbook` plays those, with the real tools on real stores.
+At first that found neither loss when its fix was taken back. A running copy told the returning station of the waiver, and its beats were too prompt to lose the race for a new log.
+Half of the seeds now have no copy, and the copy is slow. It then found the first loss in 1 of 40 seeds, and the second in 6 of 64.
+
+That simulation damages no files, has no feed, and does not check stale answers.

@@ -14,9 +14,10 @@ stations have lost data and not caught up, each record of it is on the disks of 
 less one for such a station. And wherever `replace-station` would say that nothing is lost, those that it has
 heard hold the whole log.
 
-An operator may replace a voter by the station that was left out. That one then counts as a holder, until the
-voter has caught up with a later membership. The runbook forbids an old copy of a disk meanwhile, so the
-explorer tries only empty disks and backups then, which say what they are.
+An operator may replace a voter by the station that was left out. The voter then counts as lost, until it has
+caught up with a later membership. The runbook forbids an old copy of a disk meanwhile, so the explorer tries
+only empty disks and backups then, which say what they are. After such a loss the recalled station may be the
+only holder.
 
 One reduction keeps the count down. An echo is read only by a station that is recovering or campaigning, and
 only to compare it with its present stamp, so echoes that can never again match are blanked.
@@ -393,7 +394,9 @@ class Explorer:
             return None
         # An operator may replace a station beside one that has lost data, and then only that has the log.
         unsound = lost if len(lost) <= 1 else world.lost
-        sound = [index for index in self._voters(log, bool(world.replaced)) if index not in unsound]
+        sound = [
+            index for index in self._voters(log, bool(world.replaced and world.lost)) if index not in unsound
+        ]
         holders = sum(holds[index] == len(self._logs[log]) for index in sound)
         if sound and holders < max(2 - len(lost), 1):
             return f"a saved record is on {holders} sound disks of voters"

@@ -132,8 +132,8 @@ def test_the_simulated_operator_finds_a_log_that_begins_again_beside_a_copy(monk
     monkeypatch.setattr(node, "Replica", planted.TakesItsOwnTermForANewLog)
     monkeypatch.setattr(node, "Trust", planted.ForgetsTheTermOfItsLog)
     with pytest.raises(BrokenPromise, match="serves another round 0"):
-        for seed in range(4, 400, 8):  # Two stations and a copy.
-            simulate_runbook(seed, tmp_path / str(seed), steps=3, only="lose")
+        for seed in range(5, 800, 8):  # Three stations and a copy.
+            simulate_runbook(seed, tmp_path / str(seed), steps=1, only="lose")
 
 
 def test_a_seed_repeats_its_run():
