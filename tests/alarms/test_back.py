@@ -7,12 +7,14 @@ import pytest
 from msgspec.structs import replace
 
 from harness.processes import oddspan
-from harness.sites import random_site, with_cells
+from harness.sites import edit_site, random_site, with_cells
 from harness.weathered_resets import KINDS, outcomes
 from harness.web.fake import as_watched, decide_exactly, served
 from harness.web.helpers import eventually, http, small_site
 from oddspan.alarms.moves import Moves
+from oddspan.feed.judge import CentralJudge
 from oddspan.log.values import Value
+from oddspan.site.load import load_site
 
 D, ROUNDS, REVISED = 20, 260, 230
 FATES = "mended", "stays", "fails further", "half mended", "creeps", "apart from the start", "moves later"
@@ -146,6 +148,19 @@ def test_hours_later_only_witnesses_can_show_that_a_value_is_back(tmp_path, is_w
         cluster.save(outliers=[4], values=others, times=200)
         cluster.save(values=[Value(4, 3001, 1), *others], times=10)
         assert resettable(cluster)["S4"]["back"] == said
+
+
+def test_a_gauge_that_is_read_hourly_is_back_though_its_page_showed_an_older_reading(tmp_path):
+    folder, hours = small_site(tmp_path).folder, np.arange(24)
+    (folder / "links.csv").unlink()
+    site = load_site(edit_site(folder, folder, toml={"round_seconds = 30": "round_seconds = 3600"}))
+    steps = np.tile(4000.0 + 30 * hours[:, None], site.sensors)
+    steps[5:8, 4] += 1000, 900, 1100
+    with served(site, tmp_path) as cluster:
+        for hour, row in enumerate(steps):
+            judge = CentralJudge(site)
+            cluster.save(judge.decision(hour, row, judge.distances(row[None])[0], None))
+        assert resettable(cluster)["S4"]["move"] == 0
 
 
 def test_alarms_of_a_release_that_kept_no_moves_are_never_called_back_without_a_baseline(

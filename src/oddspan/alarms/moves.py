@@ -12,7 +12,7 @@ from statistics import median
 from typing import Final, NamedTuple
 
 import numpy as np
-from msgspec import Struct, field
+from msgspec import Struct, field, structs
 from numpy.typing import NDArray
 
 from oddspan.alarms.events import Rise
@@ -157,14 +157,12 @@ class Moves(Struct, omit_defaults=True):
         for rise in rises:
             if (sensor := rise.alarm.sensor) in alarmed:
                 self._note_rise(rise, alarmed[sensor], weathers.get(channels[sensor]), site, instant)
-        scales, sensors = scales_of(site), np.array([*alarmed], np.int64)
-        columns, is_there = find(values, sensors)
-        read = values[VALUE, columns[is_there]] * scales.resolution[sensors[is_there]]
-        for sensor, value in zip(sensors[is_there].tolist(), read.tolist(), strict=True):
+        for sensor, steps in _steps_of(values, [*alarmed]):
             channel, trace = channels[sensor], self.traces[sensor]
             if trace.read is None or instant > trace.read:
                 if trace.revision != site.revision:
                     trace.revise(outlier_terms(sensor, site), site.revision)
+                value = steps * trace.terms.resolution
                 trace.take(value, instant, weathers.get(channel), still_rounds(site, channel))
         if is_calm is not None:
             self._follow_usual(values[:, is_calm], weathers, site)
@@ -182,10 +180,8 @@ class Moves(Struct, omit_defaults=True):
 
     def evidence(self, sensor: int, course: Course, site: Site, latest: Site) -> Evidence:
         """`site` is under the revision of its last value. Another thread may read the result."""
-        trace, index = (
-            self.traces.get(sensor) or ValueTrace.of(sensor, course, site),
-            int(site.channel_of[sensor]),
-        )
+        trace = self.traces.get(sensor) or ValueTrace.of(sensor, course, site)
+        index = int(site.channel_of[sensor])
         today = latest if is_among(sensor, latest.measuring) else site
         channel = today.channels[today.channel_of[sensor]]
         threshold = channel.threshold_steps and channel.threshold_steps * channel.resolution
@@ -201,9 +197,7 @@ class Moves(Struct, omit_defaults=True):
             if (index in alarmed or (self.usual and channel.threshold_steps)) and witnesses_of(site, index):
                 own = kept[lane] = self.witnesses.get(lane) or Witnesses(instant, instant)
                 sensors, since = witnesses_of(site, index), own.since
-                columns, is_there = find(values, np.array(sensors, np.int64))
-                heard, steps = values[[SENSOR, VALUE]][:, columns[is_there]].tolist()
-                read = {sensor: each * channel.resolution for sensor, each in zip(heard, steps, strict=True)}
+                read = {sensor: steps * channel.resolution for sensor, steps in _steps_of(values, sensors)}
                 if weather := own.take(read, instant, still_rounds(site, index), len(sensors)):
                     found[index] = weather
                 if own.since != since and self.usual:
@@ -218,13 +212,12 @@ class Moves(Struct, omit_defaults=True):
         sensor, value = rise.reading[:2]
         trace, still = self.traces[sensor], still_rounds(site, int(site.channel_of[sensor]))
         for mark in (each for each in course.listings if each.is_mark and each.value == value):
-            terms, then = (
-                course.terms[mark.revision],
-                weather if abs(instant - mark.instant) <= still else None,
-            )
-            trace.note_page(mark, terms, then)
+            # In long rounds, heat has had time since the reading that the page shows.
+            own = mark if abs(instant - mark.instant) <= still else course.at(instant) or mark
+            terms, then = course.terms[own.revision], weather if abs(instant - own.instant) <= still else None
+            trace.note_page(structs.replace(own, distance=max(own.distance, mark.distance)), terms, then)
             if then and not rise.escalated:
-                trace.start, trace.first = instant, [(terms.level(value), then.shift)]
+                trace.start, trace.first = instant, [(terms.level(own.value), then.shift)]
                 trace.before = self._usual_of(sensor)
 
     def _note_floods(self, channels: dict[int, int], site: Site) -> None:
@@ -234,13 +227,14 @@ class Moves(Struct, omit_defaults=True):
             if (trace := self.traces[sensor]).threshold < outlier_terms(sensor, site).threshold:
                 lower[channel].append(trace)
         for channel, traces in lower.items():
-            if len(traces) >= min(FLOOD, np.count_nonzero(site.channel_of == channel) / 2):
+            if len(traces) >= min(FLOOD, site.channel_sizes[site.channels[channel].name] / 2):
                 for trace in traces:
                     trace.is_flooded = True
 
     def _revise(self, old: Site, new: Site) -> None:
         """What was known of a gauge does not hold for it under other terms, or in another channel."""
-        sensors = np.arange(min(old.sensors, new.sensors))
+        known = [*self.traces, *(sensor for each in self.witnesses.values() for sensor in each.origins)]
+        sensors = np.union1d(np.arange(len(self._usual)), known).astype(np.int64)
         sensors = sensors[old.measures(sensors) & new.measures(sensors)]
         alike = sensors[(old.gauging(sensors) == new.gauging(sensors)).all(axis=0)]
         for channel, lane in enumerate(new.lanes):
@@ -271,3 +265,9 @@ class Moves(Struct, omit_defaults=True):
         old = self._usual[sensors]
         new = np.where(np.isnan(old), levels, old + _USUAL_WEIGHT * (levels - old))
         self._usual[sensors] = np.where(np.isnan(levels), old, new)
+
+
+def _steps_of(values: Table, sensors: list[int]) -> list[list[int]]:
+    """Each of these sensors that has a value, with that."""
+    columns, is_there = find(values, np.array(sensors, np.int64))
+    return [*values[:, columns[is_there]][[SENSOR, VALUE]].T.tolist()]
