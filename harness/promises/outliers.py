@@ -340,7 +340,7 @@ class Outliers:
 
     def _unsettled(self, round, truth):
         """The channels in which a sensor awaits a revision's letter."""
-        still = self.awaited & truth.mask(round["unreached"])
+        still = self.awaited & truth.mask(round["unreached"]) & (round["decided_after_s"] != 0)
         self.waited = self.waited + 1 if still.any() and (still == self.awaited).all() else 0
         self.awaited = still & (self.waited < LETTER_ROUNDS)
         return {*truth.channel_of[self.awaited]}

@@ -191,6 +191,14 @@ def test_a_carried_reading_gets_its_sensor_s_new_zero(tmp_path):
     assert feed.play(bridge(20), TWINS) == []
 
 
+def test_gauges_that_a_revision_changes_while_their_logger_is_off_delay_no_page(tmp_path):
+    feed, rows, deck = Feed(tmp_path), bridge(10), range(HANGERS, SENSORS)
+    rows[3:, SLACK] = 4000
+    feed.play(rows[:3], deck)
+    feed.log.edit(**new_zeros(5, deck))
+    assert feed.play(rows[3:], deck) == [(5, SLACK)]
+
+
 def test_a_peak_is_no_reading_for_outliers(tmp_path):
     feed = Feed(tmp_path)
     feed.play(bridge(5))

@@ -30,7 +30,8 @@ class AwaitedUpdates(Struct, omit_defaults=True):
 
     def take(self, decision: Decision, site: Site) -> set[int]:
         """Returns the channels in which a sensor still waits."""
-        still = common(self.waiting, decision.unreached) if self.waiting else []
+        is_by_radio = decision.decided_slot > 0  # A feed judges at once, and applies a revision itself.
+        still = common(self.waiting, decision.unreached) if self.waiting and is_by_radio else []
         self.waited = self.waited + 1 if still and still == self.waiting else 0
         self.waiting = still if self.waited < LETTER_ROUNDS else []
         return {channel for a, b in self.waiting for channel in np.unique(site.channel_of[a:b]).tolist()}
