@@ -137,6 +137,15 @@ def test_a_report_lacks_the_alarm_of_a_backlog_before_its_date(cluster):
     assert "There was no alarm in this period" in words(cluster, minute(0), minute(15))
 
 
+def test_a_report_lacks_a_later_fed_alarm_that_was_saved_amid_a_dated_meshs_rounds(cluster):
+    save(cluster, False, range(2))
+    save(cluster, True, range(20))
+    save(cluster, True, range(20, 30), DAMAGED)
+    save(cluster, False, range(2, 8))
+    assert "There was no alarm in this period" in words(cluster, minute(0), minute(30))
+    assert "The gravest is S1" in words(cluster, minute(0), minute(60))
+
+
 def test_a_report_from_before_the_mesh_began_holds_nothing_against_it(cluster):
     save(cluster, True, range(20), DAMAGED)
     save(cluster, False, range(90, 92))

@@ -1,8 +1,9 @@
 """What a report says of a period, gathered once. Its opening and its tables are both written from this."""
 
 from dataclasses import dataclass, replace
-from datetime import time
+from datetime import time, timedelta
 from functools import cached_property
+from math import inf
 from typing import Final
 
 import numpy as np
@@ -88,7 +89,8 @@ def gather(results: Results, start: When | None, end: When | None) -> PeriodFact
     if not (rounds.stop or next(results.fed(start, end), None)):
         raise UserError(_NO_ROUND if whole or next(results.fed(), None) else "no round has been saved")
     stop = rounds.stop or 1  # A period from before the mesh's first round has only the fed side's.
-    judged, is_latest = rounds or range(stop - 1, stop), rounds.stop == whole.stop
+    fed_later = end and next(results.fed(moment(end, time.max) + timedelta(milliseconds=1)), None)
+    judged, is_latest = rounds or range(stop - 1, stop), rounds.stop == whole.stop and not fed_later
     last = next(results.rounds(judged[-1:]), None)
     site = results.overview()
     since_s = moment(start, time.min).timestamp() if start else None
@@ -137,9 +139,9 @@ def gather(results: Results, start: When | None, end: When | None) -> PeriodFact
     events = [each for each in earlier if until_s is None or acted_s(each, stop) <= until_s]
     events = [each for each in events if rounds.stop or each.fed or each.action]
     if not is_latest and (site.fed_seconds or any(each.drift for each in every)):
-        end_s = until_s or max(side.service.end_s for side in sides)
-        saved_later = results.events(range(stop, whole.stop))
-        events += (each for each in saved_later if is_dated(each) and seconds(each.time) < end_s)
+        events += filter(is_dated, results.events(range(stop, whole.stop)))
+    last_s = moment(end, time.max).timestamp() if end else inf
+    events = [each for each in events if not is_dated(each) or seconds(each.time) <= last_s]
     found = cases(events, rounds, selected, min(side.service.start_s for side in sides))
     now = results.alarms() if found and is_latest else ()
     later, late_times = (
