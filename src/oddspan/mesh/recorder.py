@@ -11,6 +11,7 @@ from typing import Final
 
 from oddspan.detect.bits import unzigzag, zigzag
 from oddspan.mesh.mac.hopping import draw
+from oddspan.mesh.unordered import PACKED_BYTES, pack_unordered, unpack_unordered
 from oddspan.protocol.recorded import (
     FETCHING_ROUNDS,
     GAPS,
@@ -32,7 +33,6 @@ _TURN_SENSORS: Final = 16
 """So many in a row answer a summons in the same round, which makes their names short."""
 _MOST_VERSIONS: Final = 16
 """What it read under an older calibration counts as overwritten."""
-_LONG_HOUR_SAMPLES: Final = 40
 _MOST_ORDERS: Final = 32
 _WIDER: Final = {"H": "I", "I": "Q"}
 """Nearly all sensors need two bytes for a reading, and a host holds millions of sensors."""
@@ -75,7 +75,8 @@ class Recorder:
         self._booted = self._next = self._version = -1
         self._turns: tuple[tuple[int, int], ...] = ()
         """For each summons that it has yet to answer: in which round it will, and the span."""
-        self._parts: tuple[int, ...] = ()
+        self._parts: bytes | None = b""
+        """The open hour's readings that have left the ring. None if they did not fit."""
         self.summons = 0
         """The one that it passes on."""
         self.orders: tuple[int, ...] = ()
@@ -84,7 +85,7 @@ class Recorder:
     @property
     def size(self) -> int:
         """In bytes."""
-        readings = (len(self._ring) + len(self._parts)) * self._ring.itemsize
+        readings = len(self._ring) * self._ring.itemsize + len(self._parts or b"")
         return readings + len(self._medians) * self._medians.itemsize + 6 * len(self._versions)
 
     def archive(self) -> Archive:
@@ -120,14 +121,14 @@ class Recorder:
         if not versions or versions[-1][1] != version:
             versions += ((number if versions else 0, version),)
             if number % self._hour_rounds <= self._hour_rounds // 2:
-                self._parts = ()
+                self._parts = b""
         self._version, self._versions = version, versions[-_MOST_VERSIONS:]
 
     def _close_part(self) -> None:
-        """An hour of very short rounds overfills the ring, and gets the median of an even sample.
+        """An hour of very short rounds overfills the ring, so its readings are packed as it fills.
 
-        It is of the readings since its boot under the version of the hour's middle. Under half an hour
-        of those gives none.
+        The median is of the readings since its boot under the version of the hour's middle. Under half
+        an hour of those gives none.
         """
         ring, stop, hour = self._ring, self._next, self._hour_rounds
         start = (stop - 1) // hour * hour
@@ -135,12 +136,14 @@ class Recorder:
         since = max(self._booted, start, *(each for each in changes if each <= start + hour // 2))
         until = min([stop, *(each for each in changes if each > start + hour // 2)])
         first = max(stop - 1 - (stop - 1) % hour % len(ring), since)
-        stride = hour // _LONG_HOUR_SAMPLES if hour > len(ring) else 1
-        self._parts += tuple((ring * 2)[first % len(ring) :][: max(until - first, 0) : stride])
+        latest = (ring * 2)[first % len(ring) :][: max(until - first, 0)]
+        codes = None if self._parts is None else [*unpack_unordered(self._parts), *latest]
         if not stop % hour:
             cut = NoValue.RESTARTED if self._booted > start else NoValue.OVERWRITTEN
-            self._add_hours([_median(self._parts) if 2 * (until - since) >= hour else cut.value])
-            self._parts = ()
+            self._add_hours([_median(codes) if codes and 2 * (until - since) >= hour else cut.value])
+            self._parts = b""
+        elif codes:
+            self._parts = packed if len(packed := pack_unordered(codes)) <= PACKED_BYTES else None
 
     def _add_hours(self, codes: list[int]) -> None:
         self._medians = array(max(self._medians.typecode, self._ring.typecode), [*self._medians, *codes])

@@ -88,6 +88,18 @@ def test_a_median_is_of_its_whole_hour_whatever_the_round(seconds):
     assert recorder.size <= HISTORY_BYTES
 
 
+@pytest.mark.parametrize("seconds", [1, 2, 4])
+def test_an_hour_that_overfills_the_ring_has_the_median_of_all_its_readings(seconds):
+    hour = 3600 // seconds
+    readings = [number % 7 + 400 * (number % (hour // 40) < 4) for number in range(hour)]
+    assert values(recorded(readings, slots=100 * seconds), 0, 1, hourly=True) == [median_low(readings)]
+
+
+def test_an_hour_whose_readings_do_not_fit_has_no_median():
+    readings = [*np.random.default_rng(0).integers(-HIGHEST, HIGHEST, 3600).tolist(), *[7] * 3600]
+    assert values(recorded(readings, slots=100), 0, 2, hourly=True) == [NoValue.OVERWRITTEN, 7]
+
+
 def test_a_reboot_loses_the_readings_and_keeps_the_medians():
     after = recorded([5] * 90, first=4 * HOUR + 40, archive=flash(recorded([3] * (2 * HOUR + 9))))
     assert values(after, 0, 5, hourly=True) == [3, 3, NoValue.RESTARTED, NoValue.RESTARTED, 5]
