@@ -251,7 +251,7 @@ class Results:
 
     def archive(
         self,
-        sensors: str | Iterable[str] = (),
+        sensors: str | Iterable[str] | None = None,
         *,
         channel: str | None = None,
         start: When | None = None,
@@ -263,8 +263,11 @@ class Results:
         """The medians of these sensors, of a channel, or of all, with times within limits as in `select`."""
         import polars as pl
 
-        names = (sensors,) if isinstance(sensors, str) else tuple(sensors)
+        names = (sensors,) if isinstance(sensors, str) else tuple(() if sensors is None else sensors)
         query = ArchiveQuery(names, channel, *span_ms(start, end), interval, form, compensated)
+        if sensors is not None and not names and channel is None:
+            none = pl.concat(self.archive_parts(replace(query, since_ms=0, until_ms=1))).clear()
+            return none.select("time") if form == "wide" else none
         return pl.concat(self.archive_parts(query))
 
     def archive_parts(self, query: ArchiveQuery) -> Iterator["pl.DataFrame"]:

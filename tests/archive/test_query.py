@@ -7,6 +7,7 @@ from collections import defaultdict
 from datetime import timedelta, timezone
 from statistics import median
 
+import numpy as np
 import polars as pl
 import pytest
 
@@ -23,11 +24,13 @@ from harness.archives import (
 )
 from harness.processes import assert_refused
 from harness.processes import oddspan as command
-from harness.sites import with_cells
+from harness.sites import with_cells, write_site
 from harness.web.fake import served
 from harness.web.helpers import answered, http, without
 from oddspan.archive import query
 from oddspan.exports.stored import StoreSource
+from oddspan.protocol.medians import MedianBatch, MedianRow
+from oddspan.site.history import History
 
 SENSORS = 12
 BATCHES = unruly_batches(0, SENSORS, 900, 300, revisions=2)
@@ -117,6 +120,28 @@ def test_each_median_is_compensated_by_the_baseline_of_its_own_time(results):
         if not row.revision or row.temperature is not None
     ]
     assert results.archive("S2", compensated=True)["value"].to_list() == pytest.approx(expected)
+
+
+@pytest.mark.parametrize(("form", "columns"), [("long", 4), ("wide", 1), ("gaps", 3)])
+def test_an_empty_list_of_sensors_gives_no_rows(results, form, columns):
+    assert results.archive([], form=form).shape == (0, columns)
+
+
+@pytest.mark.parametrize(("unit", "wanted"), [("mm", 5), ("um", 5000)])
+@pytest.mark.parametrize("is_run", [False, True])
+def test_an_interval_is_in_the_unit_that_it_begins_with(tmp_path, unit, wanted, is_run):
+    def site(name, unit):
+        channels = {"joints": {"unit": unit, "resolution": 1, "k": 1, "threshold": 50}}
+        return write_site(tmp_path / name, np.zeros((1, 2)), [(0, 2)], channels=channels)
+
+    history, revised = History.begin(site("old", "µm")), site("new", unit)
+    rows = [MedianRow(0, FIRST_BLOCK + n, 5000 if n else 5, None, min(n, 1)) for n in range(4)]
+    folder = write_store(tmp_path / "a", history.then(history.draft(revised.files)), [MedianBatch(rows)])
+    if is_run:
+        source, folder = StoreSource(folder, None), tmp_path
+        source.write_archive(folder)
+        (folder / "rounds.jsonl").touch()
+    assert oddspan.Results(folder).archive(interval="1d")["value"].to_list() == [wanted]
 
 
 def test_each_gap_has_its_reason(results):

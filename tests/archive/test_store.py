@@ -65,6 +65,9 @@ def spoil(path, how):
         path.write_bytes(b"?" * 5000)
     elif how == "missing":
         path.unlink()
+    elif how == "index":  # As if one of its bits had flipped.
+        with sqlite3.connect(path) as db:
+            db.execute("UPDATE tiles SET band = band + 64 WHERE band = 1")
     else:
         with sqlite3.connect(path) as db:
             for key, body in db.execute(f"SELECT rowid, body FROM {how}").fetchall():
@@ -72,7 +75,7 @@ def spoil(path, how):
                 db.execute(f"UPDATE {how} SET body = ? WHERE rowid = ?", (flipped, key))
 
 
-@pytest.mark.parametrize("how", ["tiles", "bookmark", "bytes", "missing"])
+@pytest.mark.parametrize("how", ["tiles", "index", "bookmark", "bytes", "missing"])
 def test_a_station_files_the_archive_again_whatever_has_become_of_its_file(tmp_path, site, how):
     batches = unruly_batches(1, SENSORS, BLOCKS, 20)
     with served(site, tmp_path) as cluster:
@@ -111,7 +114,7 @@ def test_a_station_that_cannot_write_the_file_still_serves_every_median(tmp_path
         assert oddspan.Results(cluster.urls[0]).archive().rows() == long_table(batches)
 
 
-@pytest.mark.parametrize("how", [None, "tiles", "bookmark", "bytes", "missing"])
+@pytest.mark.parametrize("how", [None, "tiles", "index", "bookmark", "bytes", "missing"])
 def test_a_folder_gives_the_whole_archive_and_is_left_as_it_was(tmp_path, site, how):
     batches = unruly_batches(3, SENSORS, BLOCKS, 30)
     folder = write_store(tmp_path / "a", History.begin(site), batches)

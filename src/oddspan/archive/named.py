@@ -15,14 +15,15 @@ from oddspan.archive.store import SPAN_BLOCKS, ArchiveStore
 from oddspan.errors import UserError
 from oddspan.protocol.medians import MedianGap
 from oddspan.readings.parts import write_parts
+from oddspan.readings.units import unit_of
 from oddspan.settings.values import baselines
 from oddspan.site.history import History
 
 _GAPS: Final = {gap.value: gap.name.lower() for gap in MedianGap if gap}
-_COLUMNS: Final = "sensor", "time", "value", "temperature", "compensated", "gap"
+_COLUMNS: Final = "sensor", "time", "value", "temperature", "compensated", "gap", "unit"
 _RUN_COLUMNS: Final = pl.Schema(
     [("time", pl.Datetime("ms", "UTC"))]
-    + [(name, pl.String()) for name in ("sensor", "gap", "channel")]
+    + [(name, pl.String()) for name in ("sensor", "gap", "channel", "unit")]
     + [(name, pl.Float64()) for name in ("value", "temperature", "compensated")]
 )
 _DECIMALS: Final = 11
@@ -61,7 +62,19 @@ class LogMedians:
             time=TIME,
             compensated=(pl.col("value") - self._baselines(rows)).round(_DECIMALS).fill_nan(None),
             gap=pl.col("gap").replace_strict(_GAPS, default=None, return_dtype=pl.String),
+            unit=self._units(rows),
         ).select(_COLUMNS)
+
+    def _units(self, rows: pl.DataFrame) -> pl.Series:
+        """Each under the revision of its own time, and in one spelling."""
+        sensors, revisions = rows["sensor"].to_numpy(), rows["revision"].to_numpy()
+        units, found = [""], np.zeros(len(rows), np.int64)
+        for revision in rows["revision"].unique():
+            site = self._sites[revision]
+            own = (revisions == revision) & (sensors < site.sensors)
+            found[own] = len(units) + site.channel_of[sensors[own]]
+            units += [unit_of(each.unit) or each.unit for each in site.channels]
+        return pl.Series(units).gather(found)
 
     def _baselines(self, rows: pl.DataFrame) -> pl.Series:
         """Each under the revision of its own time."""
@@ -111,6 +124,8 @@ class RunMedians:
             rows = _RUN_COLUMNS.to_frame().lazy()
             if self._path.exists():
                 rows = pl.scan_parquet(self._path, glob=False, hive_partitioning=False)
+            if "unit" not in rows.collect_schema():  # As 0.5.0 wrote it.
+                rows = rows.with_columns(unit=pl.lit(""))
             rows = rows.filter(True, *filters).select(columns)
             return (rows.unique(maintain_order=True) if distinct else rows).collect()
         except (OSError, pl.exceptions.PolarsError) as error:

@@ -29,7 +29,7 @@ class Medians(Protocol):
         """Rising. They include all that have rows."""
 
     def rows(self, names: Sequence[str], blocks: range) -> pl.DataFrame:
-        """With `sensor`, `time`, `value`, `temperature`, `compensated` and `gap`."""
+        """With `sensor`, `time`, `value`, `temperature`, `compensated`, `gap` and `unit`."""
 
 
 def answer(medians: Medians, query: ArchiveQuery) -> Iterator[pl.DataFrame]:
@@ -86,10 +86,13 @@ def _selected(rows: pl.DataFrame, query: ArchiveQuery) -> pl.DataFrame:
     if query.form == "gaps":
         return rows.select("sensor", "time", reason="gap").drop_nulls()
     value = pl.col("compensated" if query.compensated else "value").alias("value")
-    rows = rows.select("sensor", "time", value, "temperature").drop_nulls("value")
+    rows = rows.select("sensor", "time", value, "temperature", "unit").drop_nulls("value")
     if query.every == "4h":
-        return rows
-    intervals = rows.group_by("sensor", pl.col("time").dt.truncate(query.every), maintain_order=True)
+        return rows.drop("unit")
+    rows = rows.with_columns(pl.col("time").dt.truncate(query.every))
+    if rows["unit"].n_unique() > 1:  # An interval is in the unit that it begins with.
+        rows = rows.filter(pl.col("unit").eq_missing(pl.col("unit").first().over("sensor", "time")))
+    intervals = rows.group_by("sensor", "time", maintain_order=True)
     return intervals.agg(pl.col("value", "temperature").median().round_sig_figs(13))
 
 

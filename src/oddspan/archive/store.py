@@ -16,7 +16,7 @@ from typing import Final, NamedTuple
 
 import numpy as np
 import polars as pl
-from msgspec import Struct, msgpack
+from msgspec import Struct, msgpack, structs
 from numpy.typing import NDArray
 
 from oddspan.alarms.drifts import DAY_MS, DriftCheck
@@ -44,7 +44,7 @@ ROW: Final = pl.Schema(
 _NOTES_AT_ONCE: Final = 64
 _UNCHECKED_NOTES: Final = 20_000
 """Where no channel has `drift`, no check ever takes them off the list."""
-_VERSION: Final = 2
+_VERSION: Final = 3
 _SCHEMA: Final = f"""
 BEGIN;
 CREATE TABLE tiles (span INTEGER, band INTEGER, checksum INTEGER, body BLOB, UNIQUE (span, band));
@@ -73,6 +73,8 @@ class NotesRead(Struct):
     check: DriftCheck | None = None
     unchecked: list[MedianNote] = []
     """What has come since that last check for drift, or lay beyond its days."""
+    tiles: dict[int, set[int]] = {}
+    """By span, the bands that have been filed. So a damaged index cannot hide one."""
 
     def take_check(self, check: DriftCheck) -> None:
         self.check, stop = check, check.today * DAY_BLOCKS
@@ -139,6 +141,7 @@ class ArchiveStore:
     def file(self) -> None:
         """If this fails, the rows stay in memory."""
         tile = pl.col("block") // SPAN_BLOCKS, pl.col("sensor") // BAND_SENSORS
+        tiles = {span: {*bands} for span, bands in self.read.tiles.items()}
         with self._db as db:
             db.execute("BEGIN IMMEDIATE")
             for (span, band), rows in _joined(self._unfiled).group_by(tile):
@@ -146,8 +149,10 @@ class ArchiveStore:
                 filed = map(pl.read_parquet, self._tiles([span], [band]))
                 _standing(_joined([*filed, rows])).write_parquet(body)
                 db.execute("REPLACE INTO tiles VALUES (?, ?, ?, ?)", _checked((span, band), body.getvalue()))
-            db.execute("REPLACE INTO bookmark VALUES (0, ?, ?)", _checked((), msgpack.encode(self.read)))
-        self._unfiled, self._filed_notes = [], self.read.notes
+                tiles.setdefault(span, set()).add(band)
+            bookmark = msgpack.encode(structs.replace(self.read, tiles=tiles))
+            db.execute("REPLACE INTO bookmark VALUES (0, ?, ?)", _checked((), bookmark))
+        self._unfiled, self._filed_notes, self.read.tiles = [], self.read.notes, tiles
 
     def read_through(self, log: ReadableLog, notes: int) -> None:
         while self.read.notes < notes:
@@ -168,8 +173,9 @@ class ArchiveStore:
     def _tiles(self, spans: list[int], bands: Iterable[int]) -> list[bytes]:
         query = "SELECT checksum, body FROM tiles WHERE span = ? AND band = ?"
         keys = [(span, band) for band in np.unique(np.asarray(bands)).tolist() for span in spans]
+        filed = (key for key in keys if key[1] in self.read.tiles.get(key[0], ()))
         with closing(self._db.cursor()) as cursor:
-            return [_sound(key, *row) for key in keys for row in cursor.execute(query, key)]
+            return [_sound(key, *cursor.execute(query, key).fetchone() or (0, None)) for key in filed]
 
 
 class FolderArchive(ArchiveStore):
@@ -213,7 +219,7 @@ def _checked(key: tuple[int, ...], body: bytes) -> tuple[object, ...]:
     return *key, zlib.crc32(body, zlib.crc32(repr(key).encode())), body
 
 
-def _sound(key: tuple[int, ...], checksum: int, body: bytes) -> bytes:
+def _sound(key: tuple[int, ...], checksum: int, body: bytes | None) -> bytes:
     if not isinstance(body, bytes) or _checked(key, body)[-2] != checksum:
         raise sqlite3.DatabaseError("it is damaged")
     return body
