@@ -38,7 +38,7 @@ the run's projected life would have been that of no real mesh. The first plan wa
 still send at the real pace. The trials of the radio's part therefore use files whose records are as far apart as the rounds, and count only what came by radio.
 
 A host's orderly restart cost each sensor its open block, though no sensor had lost power. The last checkpoint now holds those blocks, at about 1 KB a sensor. Every checkpoint would have needed 7 MB more, and a crash loses
-the rounds since the last one anyway. A sensor goes on only in the next round, or in the same one with the same reading, so a next download cannot mix two files in one median.
+the rounds since the last one anyway. A sensor goes on only in the next round, or in the same one with the same reading.
 
 ## Getting them there
 
@@ -68,7 +68,7 @@ A revision that retires a sensor, or reinstalls the mesh, at first lost up to a 
 ## Wired gateways, feeds and backtests
 
 All three keep a block's readings in SQLite, in one class. A feed's own records would not do, as it forgets them after 256 MB and by round, while a backlog is still filling their block.
-A median's rank is its number of readings, so a late record needs no special message. Each further batch for one block waits four times as long, as a logger that is always late would otherwise make one in every round.
+A median's rank goes by [its number of readings](counted-medians.md), so a late record needs no special message. Each further batch for one block waits four times as long, as a logger that is always late would otherwise make one in every round.
 
 ## What it costs
 

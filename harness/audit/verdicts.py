@@ -145,9 +145,6 @@ def every_block_that_is_due_has_a_median_or_a_founded_gap(era):
     if site.kind == "dated":
         last_s = site.time_of(len(era.final["rounds"]))
         due = dict.fromkeys(site.mesh, range(site.time_of(0), last_s - 2 * DAY_S, BLOCK_S))
-        if era.earlier:  # A mesh does not send again what the lost stations had confirmed.
-            lost = [seconds(x["time"]) for x in era.final["rounds"] if x["status"] == "refused"]
-            due = {name: [at for at in blocks if at > max(lost, default=0)] for name, blocks in due.items()}
     missed = {
         (name, seconds(each["time"]) // BLOCK_S * BLOCK_S + shift)
         for each in era.final["rounds"]

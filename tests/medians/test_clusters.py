@@ -1,15 +1,19 @@
 """Medians through real hosts, gateways and stations, into the archive."""
 
 import random
-from datetime import UTC, datetime
+import shutil
+from datetime import UTC, datetime, timedelta
 
+import numpy as np
 import pytest
+from msgspec import msgpack
 
 from harness.deployment import HOST, Deployment
-from harness.medians import FOUR_HOURS_S, Truth, weathered_site
+from harness.medians import FOUR_HOURS_S, Truth, weathered_site, write_dated
 from harness.processes import kill, oddspan, until
 from harness.sites import edit_site, random_site, with_cells
 from oddspan import Results
+from oddspan.site.load import load_site
 
 START = datetime(2026, 3, 1, 1, 7, tzinfo=UTC)
 
@@ -67,6 +71,54 @@ def test_a_host_that_is_stopped_and_started_costs_no_block_whose_rounds_are_all_
     for key in true:
         is_whole = all(rounds[number]["status"] == "complete" for number in truth.rounds[key[1]])
         assert found[key] == true[key] or (found[key] in [("restarted",), ("no_clock",)] and not is_whole)
+
+
+@pytest.mark.parametrize("stop", ["stop", "kill"])
+def test_downloads_give_the_medians_of_one_file_wherever_they_end(tmp_path, processes, stop):
+    """The first two end in one block, and the third begins amid a later one."""
+    downloads = [range(4), range(4, 14), range(50, 60)]
+    times = [START + timedelta(minutes=10 * record) for each in downloads for record in each]
+    values = np.arange(len(times))[:, None] * 10.0 + np.arange(1, 7)
+    site = random_site(tmp_path / "site", "star", 6, rounds=1, round_seconds=120, loss=0)
+    cluster, played = None, 0
+
+    def await_medians(so_far):
+        until(lambda: archived(cluster.url()) == wanted(so_far, 6))
+        until(lambda: checkpointed(cluster.folder(HOST)) >= played * site.round_slots)
+
+    for records in downloads:
+        own, played = slice(played, played + len(records)), played + len(records)
+        write_dated(site.folder / "readings.csv", values[own], times[own])
+        if cluster:
+            cluster.start(HOST)
+        else:
+            cluster = Deployment(tmp_path, processes, load_site(site.folder), "ab", speed=3000)
+        processes.rounds(cluster.url(), at_least=played)
+        await_medians(Truth(values, values * np.nan, [each.timestamp() for each in times[:played]]))
+        getattr(cluster, stop)(HOST)
+
+
+def checkpointed(folder):
+    """The slot of a host's checkpoint."""
+    path = folder / "checkpoint"
+    return msgpack.decode(path.read_bytes()[32:])["slot"] if path.exists() else 0
+
+
+def test_a_meshs_medians_come_back_after_a_restore(tmp_path, processes):
+    site, truth = weathered_site(tmp_path / "site", 6, 60, start=START, interval_s=3600, shape="star", loss=0)
+    cluster = Deployment(tmp_path, processes, site, "ab", speed=600)
+    cluster.kill(HOST)
+    until(lambda: cluster.status().get("saving"))
+    assert oddspan("backup", cluster.folder("a"), tmp_path / "backup").returncode == 0
+    cluster.start(HOST)
+    until(lambda: cluster.status().get("last_saved") == 59)
+    before = until(lambda: (own := archived(cluster.url())).keys() == wanted(truth, 6).keys() and own)
+    cluster.lose(*"ab")
+    shutil.copytree(tmp_path / "backup", cluster.folder("a"))
+    cluster.do("promote", "a", "--yes")
+    cluster.start(*"ab")
+    until(lambda: cluster.status().get("serving"))
+    until(lambda: archived(cluster.url()) == before)
 
 
 @pytest.mark.parametrize(("seed", "interval_s", "rounds"), [(1, 3600, 500), (2, 120, 1100)])

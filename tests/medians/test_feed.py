@@ -12,6 +12,7 @@ import pytest
 from harness.feeds import FEED, Bench, Fed, Logger, append, wired_site
 from harness.medians import FOUR_HOURS_S, Truth, rows_in, standing, weather
 from harness.processes import until
+from harness.sites import edit_site
 from oddspan import Results
 from oddspan.medians.outbox import MedianOutbox
 from oddspan.protocol.medians import MedianGap
@@ -34,7 +35,7 @@ def header(sensors):
 
 def deliver(bench, archive, hears_receipts=True):
     """As the feed's link does with a leader, until nothing is left."""
-    receipts, bench.spool.medians._outbox = [], MedianOutbox()
+    receipts, bench.spool.medians.batches._outbox = [], MedianOutbox()
     while True:
         with bench.spool.transaction():
             batches = bench.spool.medians.exchange(bench.history, bench.voice, receipts, bench.now_s)
@@ -90,7 +91,7 @@ def bench(tmp_path):
         bench.run(70)
         bench.save()
 
-    bench.log = log
+    bench.log, bench.path = log, path
     yield bench
     bench.close()
 
@@ -117,6 +118,102 @@ def test_medians_that_a_restore_may_have_lost_are_sent_again(bench):
     bench.losses += 1
     deliver(bench, archive)
     assert archive[:8] == archive[8:]
+
+
+def true_medians(bench, records):
+    return [median(column) for column in zip(*map(bench.logger.values, records), strict=True)]
+
+
+def served(archive, block):
+    """By sensor, the value or the reason for the gap."""
+    rows = sorted(row for row in standing(archive).values() if row.block == block)
+    return [row.gap.name if row.gap else row.value for row in rows]
+
+
+def revise(bench, folder, threshold):
+    site = edit_site(bench.history.sites[0].folder, folder, toml={"threshold = ": f"threshold = {threshold}"})
+    bench.revise(load_site(site, live=True))
+
+
+@pytest.mark.parametrize("how", ["again", "discard", "keep_newer"])
+@pytest.mark.parametrize("has_waited", [False, True])
+def test_the_medians_of_a_lost_revision_come_back_however_it_is_settled(bench, tmp_path, how, has_waited):
+    backup = bench.backup()
+    revise(bench, tmp_path / "lost", 1)
+    bench.log(0, 30)
+    deliver(bench, [])
+    bench.log(30, 60)
+    bench.restore(backup)
+    archive = []
+    if how == "keep_newer":
+        revise(bench, tmp_path / "newer", 2)
+    if has_waited:
+        bench.run(70)
+        deliver(bench, archive)
+    bench.recover(discard=how == "discard")
+    bench.run(70)
+    bench.save()
+    deliver(bench, archive)
+    for block in 0, 1:
+        assert served(archive, bench.first + block) == true_medians(bench, range(24 * block, 24 * block + 24))
+
+
+def test_a_block_too_large_to_keep_still_takes_the_rest_of_its_backlog(bench):
+    bench.spool.medians._kept_bytes = 1500
+    bench.log(0, 14)
+    bench.run(2 * FOUR_HOURS_S)
+    deliver(bench, archive := [])
+    append(bench.path, bench.logger.lines(range(14, 24)))
+    bench.run(70)
+    deliver(bench, archive)
+    assert served(archive, bench.first) == true_medians(bench, range(24))
+
+
+@pytest.mark.parametrize(("first", "late"), [(range(20), range(20, 24)), (range(4), range(4, 24))])
+def test_late_records_for_a_forgotten_block_make_a_gap_and_no_median_of_a_part(bench, first, late):
+    bench.spool.medians._kept_bytes = 0
+    bench.log(first.start, first.stop)
+    bench.log(24, 100)
+    deliver(bench, archive := [])
+    assert served(archive, bench.first) == true_medians(bench, first)
+    append(bench.path, bench.logger.lines(late))
+    bench.run(70)
+    deliver(bench, archive)
+    assert served(archive, bench.first) == ["NO_ROOM"] * 8
+
+
+@pytest.mark.parametrize("keeps_file", [False, True])
+def test_a_new_spool_gives_a_median_only_if_it_reads_the_whole_block_again(bench, keeps_file):
+    bench.log(0, 10)
+    bench.lose_folder()
+    if not keeps_file:
+        bench.path.write_text(bench.logger.header)
+    bench.log(10, 30)
+    deliver(bench, archive := [])
+    assert served(archive, bench.first) == (true_medians(bench, range(24)) if keeps_file else ["NO_ROOM"] * 8)
+
+
+def test_a_block_whose_rounds_are_all_refused_has_gaps(bench):
+    bench.log(0, 24)
+    bench.log(72, 80)
+    deliver(bench, archive := [])
+    assert served(archive, bench.first + 1) == served(archive, bench.first + 2) == ["NO_READING"] * 8
+
+
+def test_a_book_of_0_5_0_keeps_its_readings_and_makes_its_rows_again(bench):
+    bench.log(0, 40)
+    deliver(bench, [])
+    bench.close()
+    with closing(sqlite3.connect(bench.spool.path)) as db:
+        db.executescript(
+            "DROP TABLE median_log; DELETE FROM median_batches; ALTER TABLE median_rounds DROP columns;"
+            "ALTER TABLE median_blocks DROP gap; ALTER TABLE median_blocks DROP stranded"
+        )
+    bench._open()
+    bench.log(40, 50)
+    deliver(bench, archive := [])
+    for block in 0, 1:
+        assert served(archive, bench.first + block) == true_medians(bench, range(24 * block, 24 * block + 24))
 
 
 def test_a_spool_from_before_the_archive_gives_its_open_block_a_whole_median(bench):

@@ -12,6 +12,8 @@ from harness.processes import until
 from harness.sites import random_site
 from harness.wired_example import LINES, cluster, start_gateway, start_stations  # noqa: F401
 from oddspan import Results, gateway
+from oddspan.medians import wired
+from oddspan.medians.rule import gap_rank, median_rank
 from oddspan.medians.wired import FILE, GatewayMedians, TakenRound
 from oddspan.net.config import load_cluster
 from oddspan.protocol.messages import StationToGateway
@@ -40,16 +42,16 @@ class Rig:
         if self.port:
             self.port._medians.close()
 
-    def reply(self, tick):
-        saved = (RoundName(CLOCK, tick - 1), 1000 * TIMES_S[tick - 1]) if tick else None
+    def reply(self, tick, is_dated=True):
+        saved = (RoundName(CLOCK, tick - 1), 1000 * TIMES_S[tick - 1]) if tick and is_dated else None
         receipts = [each.digest for each in self.batches]
         fields = {"clock_id": CLOCK, "leads": True, "log": "log", "saved": saved, "archived": receipts}
         self.port._receive("a", StationToGateway(3, clock=100 * ROUND_S * tick, **fields))
 
-    def play(self, ticks):
+    def play(self, ticks, is_dated=True):
         for tick in ticks:
             self.now_s = 100.0 + ROUND_S * tick
-            self.reply(tick)
+            self.reply(tick, is_dated)
             assert asyncio.run(anext(self.port.rounds())) == tick
             readings, warmth = (
                 {f"S{s}": v for s, v in enumerate(x[tick])} for x in (self.values, self.celsius)
@@ -57,14 +59,21 @@ class Rig:
             for _ in range(2):
                 self.port.tell(self.port.answer(tick, readings, temperatures=warmth))
 
-    def rows(self):
+    def rows(self, gaps=()):
+        """Once each accounts for all its readings."""
+
         def all_blocks():
             self.reply(ROUNDS)
             self.port._repeat()
             rows = standing(rows_in(self.batches)).values()
-            return sum(row.rank for row in rows) == readings and rows
+            return sum(row.rank for row in rows) == ranks and rows
 
-        readings = np.isfinite(self.values).sum() + np.isfinite(self.values + self.celsius).sum()
+        ranks = 0
+        for block, rounds in self.truth.rounds.items():
+            counts = (
+                np.isfinite(each[rounds]).sum(axis=0) for each in (self.values, self.values + self.celsius)
+            )
+            ranks += (gap_rank(next(counts)) if block in gaps else median_rank(*counts)).sum()
         return until(all_blocks)
 
 
@@ -102,11 +111,36 @@ def test_a_file_that_cannot_be_written_stops_no_round_and_loses_no_reading(rig, 
         rig.truth.check(row, 1)
 
 
-def test_a_damaged_file_is_set_aside(rig):
+def test_rounds_that_no_station_has_dated_outlast_a_kill(rig):
+    rig.play(range(20))
+    (medians := rig.port._medians)._thread.submit(int).result()
+    rig.play(range(20, 36), is_dated=False)
+    medians._thread.submit(medians._shut).result()
+    rig.port = None
+    rig.restart()
+    rig.play(range(36, ROUNDS))
+    for row in rig.rows():
+        rig.truth.check(row, 1)
+
+
+def test_readings_that_found_no_room_in_memory_cost_their_block(rig, monkeypatch):
+    monkeypatch.setattr(wired, "WAITING_READINGS", 8 * 20)
+    (path := rig.folder / "data" / "gateway_0" / FILE).mkdir(parents=True)
+    rig.play(range(30))
+    path.rmdir()
+    monkeypatch.setattr(wired, "WAITING_READINGS", 1 << 24)
+    rig.play(range(30, ROUNDS))
+    rig.values[20:30] = np.nan
+    rows = rig.rows(gaps=[first := min(rig.truth.rounds)])
+    assert {(row.block, row.gap.name) for row in rows if row.gap} == {(first, "NO_ROOM")}
+
+
+def test_a_damaged_file_is_set_aside_and_costs_the_open_block(rig):
     (folder := rig.folder / "data" / "gateway_0").mkdir(parents=True, exist_ok=True)
     (folder / FILE).write_bytes(b"no database" * 100)
     rig.play(range(ROUNDS))
-    assert rig.rows()
+    rows = rig.rows(gaps=[first := min(rig.truth.rounds)])
+    assert {(row.block, row.gap.name) for row in rows if row.gap} == {(first, "RESTARTED")}
     assert (folder / "medians.damaged").exists()
 
 

@@ -3,15 +3,20 @@
 from datetime import UTC, datetime
 
 import pytest
+from msgspec import msgpack
 
 from harness.medians import rows_in, standing, weathered_site
 from harness.mesh.median_trials import MedianTrial
 from harness.scenes import power
 from harness.sites import edit_site, random_site, with_cells
+from oddspan.medians.rule import ALL_READINGS, median_rank
+from oddspan.mesh.gateway.shifts import GatewayFlash
 from oddspan.mesh.median_notes import MedianRun, SensorMedian
+from oddspan.mesh.routes import Flash
 from oddspan.protocol.medians import MedianGap, MedianRow
 from oddspan.sim.local import play
 from oddspan.sim.medians import HostMedians, KeptMedians, SiteMedians
+from oddspan.sim.share import Share, Staging
 from oddspan.site.history import History
 from oddspan.site.load import load_site
 
@@ -76,8 +81,19 @@ def test_a_host_reads_a_sensor_out_before_it_has_played_a_round_under_the_latest
     host = HostMedians()
     host.restore(KeptMedians(begun=[0]))
     run = MedianRun([SensorMedian(100, 0, value=1203)])
-    SiteMedians(History.played(load_site(tmp_path)).site, host)._add({3: run}, rank=1)
-    assert host.rows == [MedianRow(3, 100, 601.5, None, 0, rank=1)]
+    SiteMedians(History.played(load_site(tmp_path)).site, host)._add({3: run})
+    assert host.rows == [MedianRow(3, 100, 601.5, None, 0, rank=median_rank(ALL_READINGS, 0))]
+
+
+def test_new_routes_leave_a_sensor_its_medians_and_a_gateway_its_ledger(tmp_path):
+    installer = Share(random_site(tmp_path, "star", 4), Staging("detector", 1, 0, False, 0, 1, 0)).installer
+    former = installer.commission()
+    sensor, gateway = msgpack.decode(former[1], type=Flash), msgpack.decode(former[4], type=GatewayFlash)
+    sensor.medians.medians.append(SensorMedian(100, 0, value=1203))
+    gateway.medians.through[1] = 99
+    new = installer.recommission(former | {1: msgpack.encode(sensor), 4: msgpack.encode(gateway)})
+    assert msgpack.decode(new[1], type=Flash).medians == sensor.medians
+    assert msgpack.decode(new[4], type=GatewayFlash).medians == gateway.medians
 
 
 def test_a_rival_pays_for_no_medians(tmp_path):

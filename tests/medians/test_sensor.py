@@ -123,6 +123,12 @@ def test_a_round_without_the_clock_costs_its_block():
     assert rig.found == {0: 3, 1: "NO_CLOCK", 2: 3}
 
 
+def test_a_pause_between_two_rounds_costs_no_block():
+    (rig := Rig(10)).take(0, [3] * 4)
+    rig.keeper.take(9, 20, RoundBlocks(4, 1, 2, 3), None)
+    assert rig.found == {0: 3, 2: 9}
+
+
 def test_a_sensor_sends_the_last_day_once_a_day_and_nothing_before_its_first_block():
     rig, notes = Rig(120), {}
     for number in range(3 * 720):

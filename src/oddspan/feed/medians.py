@@ -1,14 +1,17 @@
 """A feed's part in the archive: each judged round's readings go into the spool's book of medians."""
 
 from collections.abc import Sequence
+from functools import partial
 
 import numpy as np
 
 from oddspan.feed.cells import RoundRecords
 from oddspan.feed.revision_intervals import Hearing, RevisionIntervals
 from oddspan.feed.spool import FeedSpool
+from oddspan.medians.rule import Ints
 from oddspan.protocol.medians import BLOCK_MS
 from oddspan.settings.values import in_range
+from oddspan.site.model import Site
 
 
 def keep_readings(
@@ -25,14 +28,44 @@ def keep_readings(
         sensors, columns = np.arange(site.sensors), cells.columns[: site.sensors]
         time_ms, digest = cells.time_us(this.place) // 1000, intervals.digests[site.revision]
         warmth = np.where(own, celsius, np.nan)[columns]
-        spool.medians.take(time_ms, site, digest, sensors, values[columns], warmth, now_s)
+        readings = spool.medians.columns.readings(site, sensors, values[columns], warmth)
+        spool.medians.take(time_ms, digest, readings, now_s)
 
 
-def keep_earlier(spool: FeedSpool, cells: RoundRecords, intervals: RevisionIntervals, now_s: float) -> None:
+def keep_refusal(
+    spool: FeedSpool, cells: RoundRecords, intervals: RevisionIntervals, place: int, now_s: float
+) -> None:
+    """A round without records gives its block gaps, unless others have readings."""
+    site = intervals.at(place).site
+    none = np.full(site.sensors, np.nan)
+    readings = spool.medians.columns.readings(site, np.arange(site.sensors), none, none)
+    spool.medians.take(cells.time_us(place) // 1000, intervals.digests[site.revision], readings, now_s)
+
+
+def follow(spool: FeedSpool, cells: RoundRecords, intervals: RevisionIntervals, now_s: float) -> None:
+    """Call this under each new history, before any round is judged."""
+    spool.medians.judged = partial(_judged, spool, cells, intervals.latest.site)
+    _keep_earlier(spool, cells, intervals, now_s)
+
+
+def _judged(spool: FeedSpool, cells: RoundRecords, site: Site, block: int) -> Ints:
+    """The spool knows for good which readings verdicts have covered, and a new one learns it from the log."""
+    counts = np.zeros(cells.width, np.int64)
+    sql = "SELECT covered, count(*) FROM rounds WHERE place >= ? AND place < ? GROUP BY covered"
+    for bits, rounds in spool.db.execute(sql, (_first_place(cells, block), _first_place(cells, block + 1))):
+        counts += rounds * cells.unpacked(bits)
+    return np.append(counts[cells.columns[: site.sensors]], 0)[spool.medians.columns.numbers(site)]
+
+
+def _first_place(cells: RoundRecords, block: int) -> int:
+    return -((cells.time_us(0) - 1000 * block * BLOCK_MS) // cells.round_us)
+
+
+def _keep_earlier(spool: FeedSpool, cells: RoundRecords, intervals: RevisionIntervals, now_s: float) -> None:
     """A spool from before the archive has judged some of the open block's rounds without the book."""
-    if spool.state.head and spool.medians.is_empty:
-        begun_us = cells.time_us(spool.state.head) // 1000 // BLOCK_MS * BLOCK_MS * 1000
-        places = -((cells.time_us(0) - begun_us) // cells.round_us), spool.state.head - 1
+    if spool.state.head and not spool.medians.columns:
+        block = cells.time_us(spool.state.head) // 1000 // BLOCK_MS
+        places = _first_place(cells, block), spool.state.head - 1
         sql = "SELECT place FROM rounds WHERE place BETWEEN ? AND ? AND cells IS NOT NULL"
         for (place,) in spool.db.execute(sql, places).fetchall():
             keep_readings(spool, cells, intervals, intervals.hearings(cells.load(place)), now_s)

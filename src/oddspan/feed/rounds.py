@@ -73,7 +73,7 @@ class Rounds:
         self.cells.put(Layer.READINGS, blanked.only(fits), self.cells.news_s, self.intervals.takers)
         self._unlisted.revise(self.intervals)
         self._reports.revise(site)
-        medians.keep_earlier(self._spool, self.cells, self.intervals, now_s)
+        medians.follow(self._spool, self.cells, self.intervals, now_s)
         valued = np.frombuffer(self._spool.recall("valued", bytes) or b"", "<i8")
         self._valued = np.pad(valued, (0, self.cells.width - len(valued)))
         """By column, the last place at which it had a reading, or before it first showed that it has none."""
@@ -324,6 +324,7 @@ class Rounds:
             site = self.intervals.at(place).site
             refusal = refused(0, NO_RECORD, 0, len(site.channels))
             self._send_round(place, structs.replace(refusal, unreached=site.roster, revision=site.revision))
+            medians.keep_refusal(self._spool, self.cells, self.intervals, place, self._now_s)
         self._advance(stop)
 
     def _awaited(self, place: int) -> NDArray[np.bool_]:

@@ -170,7 +170,8 @@ class _Log:
         if is_new_block := before_ms // BLOCK_MS != time_ms // BLOCK_MS:
             self._archive()
         digest = self._history.digests[site.revision]
-        self._medians.take(time_ms, site, digest, np.arange(site.sensors), values, celsius, 0)
+        readings = self._medians.columns.readings(site, np.arange(site.sensors), values, celsius)
+        self._medians.take(time_ms, digest, readings, 0)
         return is_new_block
 
     def _archive(self) -> None:

@@ -37,11 +37,13 @@ class MedianOutbox:
                 due.append(self.batches[digest])
         return due
 
-    def hear(self, reply: StationToGateway) -> None:
-        """A new leader has none of them."""
+    def hear(self, reply: StationToGateway) -> list[MedianBatch]:
+        """Returns those that are now saved. A new leader has none of the others."""
+        saved = [self.batches[digest] for digest in reply.archived if digest in self.batches]
         self.forget(reply.archived)
         if reply.leads and reply.term not in (None, self._term):
             self._term, self._waits = reply.term or 0, {}
+        return saved
 
     def forget(self, digests: Iterable[bytes]) -> None:
         for digest in digests:

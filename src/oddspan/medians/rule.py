@@ -5,10 +5,13 @@
 3. A block's value is the median of all its readings. Of an even number, that is the mean of the middle two.
    Its temperature is the median of the temperatures that were taken with those readings.
 4. Whoever has lost any of a block's readings gives a gap, and never the median of the rest.
+5. Each row has a *rank*, and of two for one sensor and block the higher stands. That is the row which
+   accounts for more readings, whether it had them or had lost them. Of equals, a median stands before a gap,
+   and then the one with more temperatures.
 """
 
 from collections.abc import Sequence
-from typing import Final
+from typing import Final, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -20,7 +23,20 @@ CELSIUS_STEP: Final = 0.01
 MOST_STEPS: Final = 2**46
 """A raw value beyond so many steps is no reading."""
 
+ALL_READINGS: Final = 2**15 - 1
+"""More than any block has. A mesh's sensor sends no count, but gives its row only once the block is over."""
+
 Floats = NDArray[np.float64]
+Ints = NDArray[np.int64]
+_Counts = TypeVar("_Counts", int, Ints)
+
+
+def gap_rank(readings: _Counts) -> _Counts:
+    return readings << 16
+
+
+def median_rank(readings: _Counts, temperatures: _Counts) -> _Counts:
+    return gap_rank(readings) + 1 + temperatures
 
 
 def half_steps(steps: Floats) -> Floats:
@@ -36,9 +52,18 @@ def in_unit(halves: float, step: float) -> float:
 
 
 def rows_of(
-    block: int, sites: Sequence[Site], sensors: NDArray[np.int64], values: Floats, celsius: Floats
+    block: int,
+    sites: Sequence[Site],
+    sensors: Ints,
+    values: Floats,
+    celsius: Floats,
+    judged: Ints,
+    gaps: Ints,
 ) -> list[MedianRow]:
-    """From all of a block's raw values and temperatures, by round and sensor. `sites` goes by round."""
+    """From a block's raw values and temperatures, with a column for each sensor. `sites` goes by row.
+
+    Each sensor has had at least so many readings `judged`, and is known to have these `gaps`.
+    """
     revisions, gauging = np.full(len(sensors), -1), np.full((4, len(sensors)), np.nan)
     is_revised, by_round = np.zeros(len(sensors), bool), np.array([site.revision for site in sites])
     for revision, site in sorted({site.revision: site for site in sites}.items()):
@@ -52,8 +77,13 @@ def rows_of(
         steps = np.rint(values / (resolutions := gauging[-1]))
     steps[~(is_read := np.abs(steps) < MOST_STEPS)] = np.nan
     warmth, counts = np.where(is_read, np.rint(celsius / CELSIUS_STEP), np.nan), is_read.sum(axis=0)
-    gaps = np.select([is_revised, counts == 0], [MedianGap.REVISED, MedianGap.NO_READING], MedianGap.NONE)
-    ranks = counts + (warmth == warmth).sum(axis=0)
+    gaps = np.select(
+        [is_revised, gaps > 0, counts < judged, counts == 0],
+        [MedianGap.REVISED, gaps, MedianGap.NO_ROOM, MedianGap.NO_READING],
+        MedianGap.NONE,
+    )
+    counts = np.maximum(counts, judged).clip(max=ALL_READINGS - 1)
+    ranks = np.where(gaps, gap_rank(counts), median_rank(counts, (warmth == warmth).sum(axis=0)))
     columns = sensors, revisions, resolutions, gaps, ranks, half_steps(steps), half_steps(warmth)
     return [
         MedianRow(sensor, block, None, None, revision, MedianGap(gap), rank)

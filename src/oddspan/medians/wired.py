@@ -1,9 +1,10 @@
-"""A wired gateway's book of medians, on a thread of its own, so that no slow or bad disk stops a round."""
+"""A gateway's book of medians, on a thread of its own, so that no slow or bad disk stops a round."""
 
 import sqlite3
 import threading
 import time
 from collections import deque
+from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import Final, NamedTuple
@@ -12,8 +13,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from oddspan.medians.book import MedianBook
+from oddspan.medians.columns import RoundReadings
 from oddspan.medians.rule import Floats
-from oddspan.protocol.medians import MedianBatch
+from oddspan.protocol.medians import MedianBatch, MedianGap
 from oddspan.protocol.messages import Saved, StationToGateway
 from oddspan.protocol.names import RoundName
 from oddspan.runtime.threads import Threads
@@ -23,11 +25,17 @@ from oddspan.site.model import Site
 
 FILE: Final = "medians.sqlite"
 UNDATED_ROUNDS: Final = 20
-"""So many wait for the stations to date a round of their clock. Then this machine's clock dates them."""
+"""So many wait on disk for the stations to date a round of their clock. Then this machine's clock does."""
 TURN_S: Final = 0.25
 """Gateways send so long after each other, as all end a block at once. 10,000 then take 40 minutes."""
 WAITING_READINGS: Final = 1 << 24
-"""While the disk fails, so many wait in memory."""
+"""While the disk fails, so many wait in memory. Further ones cost their blocks."""
+_UNDATED: Final = """
+CREATE TABLE IF NOT EXISTS undated (
+    clock INTEGER, tick INTEGER, began_ms INTEGER, round_ms INTEGER,
+    under BLOB, gap INTEGER, columns BLOB, cells BLOB
+)
+"""
 _DAMAGED: Final = sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB
 
 
@@ -40,37 +48,43 @@ class TakenRound(NamedTuple):
     sensors: NDArray[np.int64]
     values: Floats
     celsius: Floats
+    gap: MedianGap = MedianGap.NONE
+    """If its readings had to be dropped."""
 
-    def time_by(self, saved: Saved | None) -> int | None:
-        if not saved or saved[0].clock != self.name.clock:
-            return None
-        return saved[1] + (self.name.tick - saved[0].tick) * round(1000 * self.site.round_seconds)
+    def dropped(self) -> "TakenRound":
+        none = np.empty(0)
+        return self._replace(sensors=none.astype(np.int64), values=none, celsius=none, gap=MedianGap.NO_ROOM)
 
 
 class GatewayMedians:
     """Any thread may call it."""
 
-    def __init__(self, folder: Path, row: int = 0) -> None:
-        self._turn_s = row * TURN_S
+    def __init__(self, folder: Path, row: int = 0, is_for_any_log: bool = True) -> None:
+        """A new log gets the medians that an earlier one has saved only if they are `for_any_log`."""
+        self._turn_s, self._is_for_any_log = row * TURN_S, is_for_any_log
         self._path, self._thread = folder / FILE, Threads("medians")
+        self._damaged = self._path.with_suffix(".damaged")
         self._opened: tuple[sqlite3.Connection, MedianBook] | None = None
         self._trouble = Trouble(f"{self._path} can be written again")
         self._lock = threading.Lock()
         """For what follows."""
         self._rounds = deque[TakenRound]()
         self._heard: tuple[History, StationToGateway, list[bytes]] | None = None
+        self._made: list[MedianBatch] = []
         self._saved: Saved | None = None
         self._due: list[MedianBatch] = []
         self._is_woken = False
 
     def take(self, taken: TakenRound) -> None:
         with self._lock:
-            if len(self._rounds) * len(taken.sensors) < WAITING_READINGS:
-                self._rounds.append(taken)
+            has_room = len(self._rounds) * len(taken.sensors) < WAITING_READINGS
+            self._rounds.append(taken if has_room else taken.dropped())
             self._wake()
 
-    def hear(self, history: History, leader: StationToGateway) -> None:
+    def hear(self, history: History, leader: StationToGateway, made: Sequence[MedianBatch] = ()) -> None:
+        """Batches that were `made` elsewhere are kept with the book's own."""
         with self._lock:
+            self._made += made
             receipts = [*(self._heard[2] if self._heard else ()), *leader.archived]
             self._heard, self._saved = (history, leader, receipts), leader.saved
             self._wake()
@@ -94,15 +108,17 @@ class GatewayMedians:
     def _work(self, undated_rounds: int) -> None:
         with self._lock:
             rounds, saved, heard = [*self._rounds], self._saved, self._heard
-            self._heard, self._is_woken = None, False
-        while undated_rounds and rounds and rounds[-1].time_by(saved) is None:
-            del rounds[-1]
-            undated_rounds -= 1
+            made, self._made, self._heard, self._is_woken = self._made, [], None, False
         try:
             db, book = self._opened = self._opened or self._open()
             with db:
                 for each in rounds:
-                    book.take(each.time_by(saved) or each.began_ms, *each[2:], time.time())
+                    self._store(db, book, each)
+                _date(db, book, saved, undated_rounds)
+                if heard:
+                    book.batches.add(made, heard[0])
+                if heard and not self._is_for_any_log:
+                    book.batches.keep_only(heard[1].log)
                 due = book.exchange(*heard, time.time()) if heard else []
         except (OSError, sqlite3.DatabaseError) as error:
             self._trouble.report(
@@ -111,7 +127,7 @@ class GatewayMedians:
             self._shut()
             if getattr(error, "sqlite_errorcode", 0) & 0xFF in _DAMAGED:
                 with suppress(OSError):
-                    self._path.replace(self._path.with_suffix(".damaged"))
+                    self._path.replace(self._damaged)
             return
         self._trouble.end()
         with self._lock:
@@ -119,12 +135,22 @@ class GatewayMedians:
             for _ in rounds:
                 self._rounds.popleft()
 
+    def _store(self, db: sqlite3.Connection, book: MedianBook, taken: TakenRound) -> None:
+        """A file that was set aside had the earlier readings of the new one's first block."""
+        gap = MedianGap.RESTARTED if not book.columns and self._damaged.exists() else taken.gap
+        readings = book.columns.readings(taken.site, taken.sensors, taken.values, taken.celsius)
+        when = *taken.name, taken.began_ms, round(1000 * taken.site.round_seconds)
+        db.execute(
+            "INSERT INTO undated VALUES (?, ?, ?, ?, ?, ?, ?, ?)", (*when, taken.digest, gap, *readings)
+        )
+
     def _open(self) -> tuple[sqlite3.Connection, MedianBook]:
         self._path.parent.mkdir(parents=True, exist_ok=True)
         db = sqlite3.connect(self._path)
         try:
-            db.executescript("PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL")
-            return db, MedianBook(db, turn_s=self._turn_s)
+            db.executescript(f"PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL; {_UNDATED}")
+            with db:
+                return db, MedianBook(db, turn_s=self._turn_s)
         except BaseException:
             db.close()
             raise
@@ -133,3 +159,22 @@ class GatewayMedians:
         if self._opened:
             self._opened[0].close()
         self._opened = None
+
+
+def _date(db: sqlite3.Connection, book: MedianBook, saved: Saved | None, may_wait: int) -> None:
+    """Moves the rounds into the book, but for so many of the last whose clock the stations have not dated."""
+    rounds = db.execute(
+        "SELECT rowid, clock, tick, began_ms, round_ms FROM undated ORDER BY rowid"
+    ).fetchall()
+    dated_clock = saved[0].clock if saved else None
+    while may_wait and rounds and rounds[-1][1] != dated_clock:
+        del rounds[-1]
+        may_wait -= 1
+    for row, clock, tick, began_ms, round_ms in rounds:
+        time_ms = saved[1] + (tick - saved[0].tick) * round_ms if saved and clock == dated_clock else began_ms
+        sql = "SELECT under, gap, columns, cells FROM undated WHERE rowid = ?"
+        under, gap, *readings = db.execute(sql, (row,)).fetchone()
+        book.take(time_ms, under, RoundReadings(*readings), time.time())
+        if gap:
+            book.lose(time_ms, MedianGap(gap))
+        db.execute("DELETE FROM undated WHERE rowid = ?", (row,))

@@ -5,14 +5,12 @@ orders what has not come. So the sensor need not remember what it has sent.
 """
 
 from array import array
-from collections import Counter
 from collections.abc import Sequence
 from typing import Final
 
 import numpy as np
 from msgspec import Struct
 
-from oddspan.detect.bits import Reader, Writer
 from oddspan.medians.rule import CELSIUS_STEP, MOST_STEPS, half_steps
 from oddspan.mesh.config.letters import Calibration
 from oddspan.mesh.median_notes import (
@@ -23,18 +21,17 @@ from oddspan.mesh.median_notes import (
     SensorMedian,
     ordered_after,
 )
+from oddspan.mesh.unordered import PACKED_BYTES, pack_unordered, unpack_unordered
 from oddspan.protocol.medians import MedianGap, RoundBlocks
 
 _NOTE_BYTES: Final = 64
 """A note of so many fits a cell beside the round's values."""
 _FRESH_READINGS: Final = 128
-_PACKED_BYTES: Final = 1800
-"""Any 480 numbers of 32 bits fit in so many, as do any 500 different ones with however many copies."""
 _MEDIAN_BYTES: Final = 12
 
 
 class StepCounts:
-    """A block's steps without their order. Sorted and counted, they take a few bits each."""
+    """A block's steps without their order."""
 
     __slots__ = ("_fresh", "_packed")
 
@@ -53,24 +50,18 @@ class StepCounts:
         if len(self._fresh) < _FRESH_READINGS and -(2**31) <= steps < 2**31:
             self._fresh.append(steps)
             return True
-        counts, out = self._counts(), Writer()
-        counts[steps] += 1
-        out.rising(counts)
-        out.rice([counts[each] - 1 for each in sorted(counts)])
-        self._fresh, self._packed = array("i"), out.to_bytes()
-        return len(self._packed) <= _PACKED_BYTES
+        self._fresh, self._packed = array("i"), pack_unordered([*self._steps(), steps])
+        return len(self._packed) <= PACKED_BYTES
 
-    def _counts(self) -> Counter[int]:
-        counts = Counter(self._fresh)
-        if self._packed:
-            distinct = (source := Reader(self._packed)).rising()
-            for steps, copies in zip(distinct, source.rice(len(distinct)), strict=True):
-                counts[steps] += copies + 1
-        return counts
+    def _steps(self) -> list[int]:
+        return [*unpack_unordered(self._packed), *self._fresh]
+
+    def __len__(self) -> int:
+        return len(self._steps())
 
     def median(self) -> int | None:
         """In half steps."""
-        steps = [*self._counts().elements()] if self._packed else self._fresh
+        steps = self._steps()
         return int(half_steps(np.array(steps, np.float64)[:, None])[0]) if steps else None
 
 
@@ -138,15 +129,17 @@ class MedianKeeper:
         self, value: float, celsius: float, blocks: RoundBlocks, calibration: Calibration | None
     ) -> None:
         """Call this in every round that it samples. Either figure may be NaN."""
-        number, before, block, after = blocks
+        number, _, block, after = blocks
         version, step = (
             (calibration.version, calibration.resolution) if calibration else (0, self._flash.resolution)
         )
-        is_next = number == self._next and before == self._block
-        if not (is_next and block == before and number):
+        is_next = number == self._next and block >= self._block
+        if not (is_next and block == self._block and number):
             is_replayed = (number + 1, block) == (self._next, self._block)
             if is_replayed and np.array_equal((value, celsius), self._last, equal_nan=True):
                 return
+            if is_next and self._versions:  # The rounds have paused, so it could not foresee the block's end.
+                self._keep(self._median(self._versions))
             self._begin(blocks, version, is_whole=is_next or not number)
         self._next, self._block, self._last = number + 1, block, (value, celsius)
         if not (step and self._versions):
@@ -209,9 +202,13 @@ class MedianKeeper:
     def _place_after(self, block: int | None) -> int:
         return 0 if block is None else sum(each.block <= block for each in self._flash.medians)
 
-    def read_out(self) -> tuple[MedianRun, SensorMedian | None]:
-        """By cable: all that has not been read out before, and the median of the open block so far."""
+    def read_out(self) -> MedianRun:
+        """By cable: all that has not been read out before."""
         flash = self._flash
         note = MedianRun(flash.medians[self._place_after(flash.read_out) :], flash.read_out)
         flash.read_out = flash.medians[-1].block if flash.medians else None
-        return note, self._median(self._versions) if self._versions else None
+        return note
+
+    def so_far(self) -> tuple[SensorMedian, int] | None:
+        """By cable: the median of the open block, and the number of its readings."""
+        return (self._median(self._versions), len(self._values)) if self._versions else None

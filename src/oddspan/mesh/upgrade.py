@@ -13,8 +13,8 @@ from oddspan.mesh.gateway.shifts import GatewayFlash
 from oddspan.mesh.routes import Flash
 
 _LASTING: Final = {
-    Flash: {"calibration", "learner", "meter", "archive", "is_lively", "news", "last_round"},
-    GatewayFlash: {"wear", "spent", "logbook"},
+    Flash: {"calibration", "learner", "meter", "archive", "is_lively", "news", "last_round", "medians"},
+    GatewayFlash: {"wear", "spent", "logbook", "medians"},
 }
 
 

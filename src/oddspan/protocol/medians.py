@@ -31,7 +31,7 @@ class MedianGap(IntEnum):
     REVISED = 4
     """A revision gave it another baseline, channel or resolution, so the block may mix two gauges."""
     NO_ROOM = 5
-    """The readings were too many and too scattered for its memory."""
+    """Some of its readings were no longer kept, or were too many and too scattered for its memory."""
 
 
 class RoundBlocks(NamedTuple):
@@ -56,7 +56,7 @@ class MedianRow(NamedTuple):
     rank: Annotated[int, Meta(ge=0, lt=2**31)] = 0
     """Of two rows for one sensor and block the higher rank stands, and of equals the first saved.
 
-    A row's rank rises with the readings behind it, so a feed's late records replace an earlier median.
+    medians/rule.py gives the ranks, so that a feed's late records replace an earlier median.
     """
 
 

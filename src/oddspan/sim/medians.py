@@ -19,7 +19,7 @@ from msgspec import Struct, structs
 from oddspan.api.times import readings_ms, unix_ms
 from oddspan.log.calendar import Dated
 from oddspan.medians.outbox import MedianOutbox
-from oddspan.medians.rule import CELSIUS_STEP, in_unit
+from oddspan.medians.rule import ALL_READINGS, CELSIUS_STEP, gap_rank, in_unit, median_rank
 from oddspan.mesh.config.versions import revisions_made
 from oddspan.mesh.median_notes import DAY_BLOCKS, KEPT_BLOCKS, MedianRun, SensorMedian
 from oddspan.mesh.medians import MedianKeeper, OpenBlock
@@ -43,7 +43,8 @@ class KeptMedians(Struct, frozen=True):
     batches: list[MedianBatch] = []
     begun: list[int] = []
     open: dict[int, OpenBlock] = {}
-    """By sensor, only from a host that was stopped in good order. They take about 1 KB each."""
+    """By sensor, only once the file is played or the host is stopped in good order. Each takes 1 KB."""
+    last: RoundBlocks | None = None
 
 
 class HostMedians:
@@ -59,11 +60,12 @@ class HostMedians:
         self.begun = [*kept.begun]
         """By revision, the block in which it came into force."""
         self.open = {**kept.open}
+        self.last = kept.last
+        """Of the last round that it has played. After a pause, the next one's date says nothing of that."""
 
     def kept(self) -> KeptMedians:
-        return KeptMedians(
-            [*self.outbox.batches.values(), *in_batches(self.rows)], [*self.begun], {**self.open}
-        )
+        batches = [*self.outbox.batches.values(), *in_batches(self.rows)]
+        return KeptMedians(batches, [*self.begun], {**self.open}, self.last)
 
     def cut_batches(self) -> None:
         self.outbox.add(in_batches(self.rows))
@@ -83,6 +85,7 @@ class SiteMedians:
         begun += [blocks.block if begun and blocks else _LONG_AGO] * (site.revision + 1 - len(begun))
         if not blocks:
             return None
+        self._host.last = blocks
         if saved := self._host.open:
             powered, self._host.open = [*powered], {}
             for sensor, keeper in _keepers(powered):
@@ -102,13 +105,15 @@ class SiteMedians:
                     return None
                 time_ms = dated.time_ms + (each - dated.round) * round(1000 * site.round_seconds)
             blocks.append(time_ms // BLOCK_MS)
+        if (last := self._host.last) and last.round in (number - 1, number):
+            blocks[0] = min(last.block if last.round < number else last.before, blocks[1])
         return RoundBlocks(number, *blocks)
 
     def take(self, message: object) -> object:
         """Takes the medians out of a gateway's message."""
         if not (isinstance(message, Answer) and message.medians):
             return message
-        self._add({sensor: MedianRun.decode(body) for sensor, body in message.medians.items()}, rank=1)
+        self._add({sensor: MedianRun.decode(body) for sensor, body in message.medians.items()})
         return structs.replace(message, medians={})
 
     def keep_open(self, sensors: Iterable[tuple[int, Firmware]]) -> None:
@@ -116,18 +121,22 @@ class SiteMedians:
         self._host.open |= {sensor: own for sensor, keeper in _keepers(sensors) if (own := keeper.dump())}
 
     def read_out(self, sensors: Iterable[tuple[int, Firmware]], is_last: bool) -> None:
-        """A block that the readings' end cuts short ranks low, as a next download may add to it."""
-        found = {sensor: keeper.read_out() for sensor, keeper in _keepers(sensors)}
-        self._add({sensor: note for sensor, (note, _) in found.items()}, rank=1)
+        """A next download may add to a block that the readings' end cuts short, so that one stays open."""
+        sensors = [*sensors]
+        self._add({sensor: keeper.read_out() for sensor, keeper in _keepers(sensors)})
         if is_last:
-            self._add({sensor: MedianRun([last]) for sensor, (_, last) in found.items() if last}, rank=0)
+            found = {sensor: own for sensor, keeper in _keepers(sensors) if (own := keeper.so_far())}
+            counts = {sensor: count for sensor, (_, count) in found.items()}
+            self._add({sensor: MedianRun([median]) for sensor, (median, _) in found.items()}, counts)
+            self.keep_open(sensors)
         self._host.cut_batches()
 
-    def _add(self, notes: Mapping[int, MedianRun], rank: int) -> None:
+    def _add(self, notes: Mapping[int, MedianRun], counts: Mapping[int, int] | None = None) -> None:
         """A sensor hears of a revision late, so only the host can tell which of its blocks that has cut.
 
         Raw values do not depend on a baseline. So those of later blocks go by that revision whether the
-        sensor has heard of it or not, unless it counts in other steps.
+        sensor has heard of it or not, unless it counts in other steps. Open blocks come with the `counts`
+        of their readings.
         """
         # A host that has just started may have played no round under its latest revisions.
         begun = [*self._host.begun, *[_NOT_YET] * (self._site.revision + 1)]
@@ -142,7 +151,7 @@ class SiteMedians:
             for sensor in sensors[site.regauged(sensors)].tolist():
                 regaugings[sensor].append(site.revision)
         for sensor, revisions in made.items():
-            for median, own_rank in _with_skipped(notes[sensor], rank):
+            for median, count in _with_skipped(notes[sensor], counts[sensor] if counts else ALL_READINGS):
                 spanned = revisions[median.version :][: median.letters + 1]
                 if len(spanned) <= median.letters or not (step := steps[sensor].get(spanned[0])):
                     continue
@@ -151,9 +160,9 @@ class SiteMedians:
                 if all(
                     _LONG_AGO < begun[n] < median.block and steps[sensor].get(n) == step for n in in_force
                 ):
-                    row = _row(sensor, median, max(in_force, default=spanned[0]), step, own_rank)
+                    row = _row(sensor, median, max(in_force, default=spanned[0]), step, count)
                 else:
-                    row = _row(sensor, median._replace(gap=MedianGap.REVISED), spanned[0], step, 0)
+                    row = _row(sensor, median._replace(gap=MedianGap.REVISED), spanned[0], step, count)
                 self._host.rows.append(row)
 
 
@@ -161,7 +170,7 @@ def _keepers(sensors: Iterable[tuple[int, Firmware]]) -> Iterator[tuple[int, Med
     return ((number, each.medians) for number, each in sensors if isinstance(each, Sensor) and each.medians)
 
 
-def _with_skipped(note: MedianRun, rank: int) -> Iterator[tuple[SensorMedian, int]]:
+def _with_skipped(note: MedianRun, count: int) -> Iterator[tuple[SensorMedian, int]]:
     """A sensor that was away has a gap only for the last block of that time. It stands for a week of them."""
     since = note.since
     for median in note.medians:
@@ -169,11 +178,12 @@ def _with_skipped(note: MedianRun, rank: int) -> Iterator[tuple[SensorMedian, in
             for skipped in range(max(since + 1, median.block - KEPT_BLOCKS), median.block):
                 yield median._replace(block=skipped), 0
         since = median.block
-        yield median, rank
+        yield median, count
 
 
-def _row(sensor: int, median: SensorMedian, revision: int, step: float, rank: int) -> MedianRow:
+def _row(sensor: int, median: SensorMedian, revision: int, step: float, count: int) -> MedianRow:
     if median.gap:
-        return MedianRow(sensor, median.block, None, None, revision, median.gap, rank)
+        return MedianRow(sensor, median.block, None, None, revision, median.gap, gap_rank(count))
     celsius = None if median.celsius is None else in_unit(median.celsius, CELSIUS_STEP)
+    rank = median_rank(count, 0)
     return MedianRow(sensor, median.block, in_unit(median.value, step), celsius, revision, rank=rank)

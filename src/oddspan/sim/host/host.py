@@ -15,6 +15,7 @@ from oddspan.net.config import Address, Cluster, Role, host_index, host_name
 from oddspan.net.transport import Endpoint, Handler
 from oddspan.protocol.health import Gauge, HostHealth, single_parents
 from oddspan.protocol.hostlink import Heard, HostToStation, Outage, Plays, StationToHost
+from oddspan.protocol.medians import MedianBatch
 from oddspan.protocol.messages import NEVER, REPORT_S
 from oddspan.protocol.radio import EXCHANGE_SLOTS
 from oddspan.protocol.wire import Answer
@@ -131,9 +132,12 @@ class Host(ABC):
     def _reply(self, station: str, reply: StationToHost) -> None:
         if any(gateway not in self._gateways for gateway, _, _ in reply.words):
             raise DecodeError("words for another host's gateway")
-        self._medians.outbox.hear(reply)
+        self._hear_receipts(reply)
         self._hear_station(station, reply)
         self._wake.set()
+
+    def _hear_receipts(self, reply: StationToHost) -> None:
+        self._medians.outbox.hear(reply)
 
     def _from_neighbour(self, name: str, message: Crossing | Heard | Plays) -> None:
         if (host := host_index(name)) not in self._border.neighbours:
@@ -200,8 +204,10 @@ class Host(ABC):
 
     def _report(self, report: HostToStation) -> None:
         self._reported = report
-        medians = self._medians.outbox.due(time.monotonic())
-        self._endpoint.send_all(self._endpoint.stations, structs.replace(report, medians=medians))
+        self._endpoint.send_all(self._endpoint.stations, structs.replace(report, medians=self._due_medians()))
+
+    def _due_medians(self) -> list[MedianBatch]:
+        return self._medians.outbox.due(time.monotonic())
 
 
 class LockstepHost(Host):
