@@ -57,7 +57,6 @@ def test_a_small_loggers_backlog_takes_under_twenty_times_its_size_in_the_spool(
         assert added_bytes < 20 * path.stat().st_size
 
 
-@known_issue("a block keeps a cell for every sensor in every round, and its end reads them all at once")
 def test_a_few_fast_gauges_beside_many_slow_ones_cost_the_medians_only_their_readings(tmp_path):
     site, first_ms = wired_site(tmp_path, sensors=2000), FIRST_BLOCK * BLOCK_MS
     digest, readings = History.begin(site).digests[0], 0
@@ -66,11 +65,11 @@ def test_a_few_fast_gauges_beside_many_slow_ones_cost_the_medians_only_their_rea
         empty_bytes = stored_bytes(db)
         for second in range(300):
             values = np.where(np.arange(2000) < (8 if second else 2000), 600.0, np.nan)
-            book.take(first_ms + 1000 * second, site, digest, np.arange(2000), values, values * np.nan, 0)
+            own = book.columns.readings(site, np.arange(2000), values, values * np.nan)
+            book.take(first_ms + 1000 * second, digest, own, 0)
             readings += np.isfinite(values).sum()
         added_bytes = stored_bytes(db) - empty_bytes
-    with symptom():
-        assert added_bytes < 200 * readings
+    assert added_bytes < 200 * readings
 
 
 @known_issue("all verdicts from before round 0 are served with it, and a round is the unit of work")
