@@ -15,7 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from oddspan.medians.batches import KeptBatches
-from oddspan.medians.columns import CELL, Columns, RoundReadings, chosen, create_tables
+from oddspan.medians.columns import CELL, MedianColumns, RoundReadings, chosen, create_tables
 from oddspan.medians.rule import Ints, gap_rank, rows_of
 from oddspan.protocol.medians import BLOCK_MS, MedianBatch, MedianGap, MedianRow, in_batches
 from oddspan.protocol.messages import StationToGateway
@@ -63,7 +63,7 @@ class MedianBook:
     def __init__(self, db: sqlite3.Connection, kept_bytes: int = KEPT_BYTES, turn_s: float = 0) -> None:
         create_tables(db)
         self._db, self._kept_bytes = db, kept_bytes
-        self.columns, self.batches = Columns(db), KeptBatches(db, turn_s)
+        self.columns, self.batches = MedianColumns(db), KeptBatches(db, turn_s)
         self.judged: Callable[[int], Ints] = lambda _: np.zeros(len(self.columns), np.int64)
         """By column, how many readings of a block have been judged. Whoever may be given a block's readings
         after the book has forgotten others, or never had them, must say."""

@@ -75,7 +75,7 @@ class RoundReadings(NamedTuple):
         return pairs
 
 
-class Columns:
+class MedianColumns:
     """Each sensor's, by its name."""
 
     def __init__(self, db: sqlite3.Connection) -> None:

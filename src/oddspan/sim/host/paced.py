@@ -55,11 +55,11 @@ from oddspan.runtime.tasks import background
 from oddspan.runtime.trouble import Trouble
 from oddspan.sim.border import Border, Crossing
 from oddspan.sim.host.checkpoint import Checkpoint, Checkpoints
+from oddspan.sim.host.confirmed_medians import ConfirmedMedians
 from oddspan.sim.host.download import FilePlacement
 from oddspan.sim.host.host import Host
 from oddspan.sim.host.marks import Marks
 from oddspan.sim.host.pace import Pace, most_lag_slots
-from oddspan.sim.host.saved_medians import SavedMedians
 from oddspan.sim.host.tally import FileTallies
 from oddspan.sim.medians import KeptMedians
 from oddspan.sim.medium import Medium, WorldChange
@@ -107,7 +107,7 @@ class PacedHost(Host):
         super().__init__(cluster, site, index)
         self._client = PortClient[StationToHost](site, KeptRevisions(folder))
         self._client.log, self._new_log = log, ""
-        self._medians.dated, self._saved_medians = None, SavedMedians(folder)
+        self._medians.dated, self._confirmed_medians = None, ConfirmedMedians(folder)
         self._folder, self._follower = folder, self._client.follower
         self._history = self._follower.history
         """The revisions that it has prepared for."""
@@ -314,7 +314,7 @@ class PacedHost(Host):
             if self._running and self._medium.now:
                 self._medium.keep_open_blocks()
                 self._checkpoints.save(self._snapshot())
-            self._saved_medians.close()
+            self._confirmed_medians.close()
 
     @property
     def _owes_answers(self) -> bool:
@@ -340,12 +340,12 @@ class PacedHost(Host):
         super()._report(self._stamped(report))
 
     def _due_medians(self) -> list[MedianBatch]:
-        return super()._due_medians() + self._saved_medians.due()
+        return super()._due_medians() + self._confirmed_medians.due()
 
     def _hear_receipts(self, reply: StationToHost) -> None:
         confirmed = self._medians.outbox.hear(reply)
         if reply.log == self._client.log and (self._running or confirmed):
-            self._saved_medians.hear(self._history, reply, confirmed)
+            self._confirmed_medians.hear(self._history, reply, confirmed)
 
     def _stamped(self, report: HostToStation) -> HostToStation:
         report = self._client.stamped(report, self._history)

@@ -17,7 +17,7 @@ _LOOK_S: Final = 1.0
 """A fast simulation has hundreds of replies in a second."""
 
 
-class SavedMedians:
+class ConfirmedMedians:
     def __init__(self, folder: Path) -> None:
         self._kept = GatewayMedians(folder, is_for_any_log=False)
         self._confirmed: list[MedianBatch] = []
