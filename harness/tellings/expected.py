@@ -20,7 +20,7 @@ class Alarm(NamedTuple):
     due: int
     reset: float
     again: tuple = ()
-    """The rounds with which a drift has doubled."""
+    """The rounds with which a drift has doubled. That pages for all the sensors of its alarm."""
 
 
 class Expected:
@@ -36,6 +36,7 @@ class Expected:
     def at_visit(self, chapter, is_restored):
         """Before the operator acts. After a restore, the alarms that stand rise once more."""
         active = [each for each in self._alarms if each.due < chapter.stop <= each.reset]
+        doubled = {each.due for each in active if any(due in chapter for due in each.again)}
         return {
             "alarms": {(each.kind, each.sensor) for each in active},
             "alarms' times": {each[:3] for each in active if each.kind != "limit"},
@@ -43,7 +44,7 @@ class Expected:
             "pages": {
                 _subject(each)
                 for each in active
-                if is_restored or any(due in chapter for due in (each.due, *each.again))
+                if is_restored or each.due in chapter or (each.kind == "drift" and each.due in doubled)
             },
             "absences": set(self._absent(chapter)),
         }

@@ -174,13 +174,22 @@ def test_a_gauge_whose_thermometer_dies_goes_by_its_channels(checks, seed, dies)
     assert checks.found == {0: 106, 2: 106}
 
 
-def test_with_no_thermometer_left_a_gauge_drifts_if_no_temperature_of_its_past_explains_it(checks):
-    months = sound_months(0, SENSORS, 450)
-    months.celsius[6 * 400 :] = np.nan
-    months.values[6 * 420 :, 0] += 150
-    checks.take(364, months.batch(range(364)))
-    checks.take(450, months.batch(range(364, 450)))
-    assert checks.found == {0: 426}
+@pytest.mark.parametrize("seed", [0, 3])
+def test_with_no_thermometer_left_a_gauge_goes_by_what_its_channel_feels(checks, seed):
+    months = sound_months(seed, SENSORS, 150)
+    months.celsius[6 * 40 :] = np.nan
+    months.values[6 * 100 :, [0, 2]] += 15, -15
+    checks.live(months, range(150))
+    assert checks.found == {0: 106, 2: 106}
+
+
+def test_with_no_thermometer_left_a_whole_channel_drifts_if_no_season_explains_it(checks):
+    months = sound_months(0, SENSORS, 80)
+    months.values[:, ::2] = 400 + 3 * months.celsius[:, :1]
+    months.celsius[6 * 40 :] = np.nan
+    months.values[6 * 60 :, ::2] += 150
+    checks.live(months, range(80))
+    assert checks.found.items() >= dict.fromkeys(range(0, SENSORS - 2, 2), 66).items()
 
 
 def test_a_gauge_that_gains_a_thermometer_is_judged_meanwhile(checks):
@@ -210,6 +219,15 @@ def test_medians_that_are_ahead_of_the_rounds_are_judged_once_those_have_caught_
     notes = len(checks.notes)
     checks.take(46)
     assert (checks.found, len(checks.notes)) == ({0: 38}, notes)
+
+
+def test_a_side_whose_dates_are_over_a_year_behind_the_others_is_judged(checks):
+    months = sound_months(0, SENSORS, 500)
+    months.values[6 * 50 :, 0] += 20
+    checks.take(500, months.batch(range(490, 500), range(12, SENSORS)))
+    for first in range(0, 60, 20):
+        checks.take(500, months.batch(range(first, first + 20), range(12)))
+    assert checks.found == {0: 56}
 
 
 def test_more_drifts_than_fit_in_a_check_all_rise_though_they_are_over(checks, monkeypatch):

@@ -20,7 +20,7 @@ from oddspan.alarms.drifts import DAY_MS, DriftCheck, StoredDrift, doubled
 from oddspan.alarms.events import StoredAlarm
 from oddspan.archive.gauges import GaugeChanges, allowed_drifts
 from oddspan.archive.pasts import PAST_DAYS, SKIPPED_DAYS, Pasts, PastStarts
-from oddspan.archive.store import DAY_BLOCKS, ArchiveStore, Sensors
+from oddspan.archive.store import DAY_BLOCKS, SPAN_BLOCKS, ArchiveStore, Sensors
 from oddspan.log.decision import Ranges
 from oddspan.site.lines import Floats
 from oddspan.site.model import Site
@@ -76,7 +76,7 @@ def due_days(store: ArchiveStore, site: Site, now_ms: int) -> range | None:
         today = last.today if first < last.today - USUAL_DELAY_DAYS else first
     elif last:
         first = min(first, last.today)
-    return range(max(first, today - PAST_DAYS), today) if first < today else None
+    return range(first, today) if first < today else None
 
 
 class DriftRule:
@@ -98,20 +98,27 @@ class DriftRule:
         sensors = np.flatnonzero(site.measures(np.arange(site.sensors)))
         sensors = sensors[_drift_days(sensors, site) > 0]
         alarmed, found = _alarmed(site, ends), list[StoredDrift]()
-        with_pasts = range(days.start - PAST_DAYS - 3 * SKIPPED_DAYS, days.stop + 1)
-        for at in range(0, len(sensors), _SENSORS_AT_ONCE):
-            own = sensors[at : at + _SENSORS_AT_ONCE]
-            gauges = PastStarts(
-                own, alarmed.first_days[own], self._changes.first_revisions(own, with_pasts, site)
-            )
-            found += self._drifts(gauges, alarmed, days, first_day, site)
-            yield None
+        for year in self._years(days):
+            with_pasts = range(year.start - PAST_DAYS - 3 * SKIPPED_DAYS, year.stop + 1)
+            sensors = np.setdiff1d(sensors, np.array([each.sensor for each in found], np.int64))
+            for at in range(0, len(sensors), _SENSORS_AT_ONCE):
+                own = sensors[at : at + _SENSORS_AT_ONCE]
+                revisions = self._changes.first_revisions(own, with_pasts, site)
+                gauges = PastStarts(own, alarmed.first_days[own], revisions)
+                found += self._drifts(gauges, alarmed, year, first_day, site)
+                yield None
         drifts = sorted(found, key=lambda each: -each.excess)[:MOST_DRIFTS]
         needed = _drift_days(np.array([each.sensor for each in drifts], np.int64), site)
         may_double = any(each.day + own < days.stop for each, own in zip(drifts, needed, strict=True))
         # The rules of 0.5.0 raise no alarm again, and the same check must not be made for ever.
         is_partial = (len(found) > len(drifts) or may_double) and not (last and last.drifts == drifts)
         yield DriftCheck(notes, days.start if is_partial else days.stop, first_day, drifts, is_partial)
+
+    def _years(self, days: range) -> list[range]:
+        """These days, in parts of bounded size. A wrongly dated median may lie decades before the rest."""
+        filled = np.array([*self.store.read.spans]) * (span_days := SPAN_BLOCKS // DAY_BLOCKS)
+        years = (days[at : at + PAST_DAYS] for at in range(0, len(days), PAST_DAYS))
+        return [each for each in years if ((each.start <= filled + span_days) & (filled < each.stop)).any()]
 
     def _drifts(
         self, gauges: PastStarts, alarmed: _Alarmed, days: range, first_day: int, site: Site
@@ -125,8 +132,8 @@ class DriftRule:
             if not len(sensors := gauges.sensors):
                 return
             span = range(days.start - lookback, days.stop)
-            lined = np.minimum.outer(np.array(span), alarmed.last_days[sensors])
-            own = self._pasts.judged(gauges, span, lined - (lined - first_day) % 7, site)
+            weeks, last = (x - (x - first_day) % 7 for x in (np.array(span), alarmed.last_days[sensors]))
+            own = self._pasts.judged(gauges, span, weeks, last, site)
             allowed, away = allowed_drifts(sensors, own.levels, site), own.values - own.expected
             with np.errstate(invalid="ignore"):
                 runs, judged = _runs(np.sign(away) * (np.abs(away) > allowed * alarmed.bars[sensors]))

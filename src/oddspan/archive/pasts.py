@@ -14,6 +14,8 @@ PAST_DAYS: Final = 364
 SKIPPED_DAYS: Final = 14
 """Fewer let a line follow the damage before it has lasted for `drift_days`."""
 LEAST_DAYS: Final = 14
+_SEASONS_K: Final = 30
+"""How far a year's daily temperatures may lie apart. A past that spans less may lack a season."""
 _LENDERS: Final = 64
 """So many sensors, spread over a channel, give its temperature."""
 
@@ -48,33 +50,35 @@ class Pasts:
         self._lines: dict[tuple[int, int | None, bytes], Floats] = {}
         """By the week's first day, the revision whose channels lent their temperatures, and the gauges."""
         self._earlier = self._lines
-        self._lent: dict[tuple[int, range], Floats] = {}
+        self._lent: dict[tuple[int, range, bool], Floats] = {}
 
     def begin(self, changed_day: int) -> None:
         """A check. No medians of an earlier day have come since the last one began."""
         self._earlier = {key: own for key, own in self._lines.items() if key[0] - SKIPPED_DAYS <= changed_day}
         self._lines, self._lent = {}, {}
 
-    def judged(self, gauges: PastStarts, days: range, weeks: Sensors, site: Site) -> JudgedDays:
-        """`weeks` says by day and sensor which week's line applies."""
+    def judged(
+        self, gauges: PastStarts, days: range, weeks: Sensors, last: Sensors, site: Site
+    ) -> JudgedDays:
+        """Each day has the line of its week in `weeks`, but no sensor a later one than its `last`."""
         values, celsius = self._days(gauges, days, site, only_over=True)
-        levels, middles_c, slopes, low_c, high_c = self._lines_of(gauges, weeks, values, site, False)
+        own_weeks = np.minimum.outer(weeks, last)
+        levels, middles_c, slopes, low_c, high_c = self._lines_of(gauges, own_weeks, values, site, False)
         celsius = np.where(np.isnan(middles_c), np.nan, celsius)
-        # With no thermometer left, any temperature of its past may explain a day.
-        ends = levels + np.nan_to_num(slopes * (np.array([low_c, high_c]) - middles_c))
-        expected = values.clip(ends.min(0), ends.max(0))
-        if (lacking := np.isfinite(values + levels) & np.isnan(celsius)).any():
-            own = lacking.any(0)
-            lent = self._by_channel(gauges.where(own), days, weeks[:, own], site)
-            expected[:, own] = np.where(np.isnan(lent), expected[:, own], lent)
-        expected = np.where(np.isnan(celsius), expected, levels + slopes * (celsius - middles_c))
-        return JudgedDays(values, expected, levels, celsius, np.where(np.isnan(celsius), 0, slopes))
-
-    def _by_channel(self, gauges: PastStarts, days: range, weeks: Sensors, site: Site) -> Floats:
-        """What lines in their channels' temperatures give."""
-        celsius = self._channels_celsius(gauges.sensors, days, site)
-        levels, middles_c, slopes, *_ = self._lines_of(gauges, weeks, celsius, site, True)
-        return np.asarray(levels + slopes * (celsius - middles_c))
+        expected = levels + slopes * (celsius - middles_c)
+        if (own := (np.isfinite(values + levels) & np.isnan(expected)).any(0)).any():
+            lent_c = self._of_channels(gauges.sensors[own], days, site)
+            lent = self._lines_of(gauges.where(own), own_weeks[:, own], lent_c, site, True)
+            expected[:, own] = _or(expected[:, own], lent[0] + lent[2] * (lent_c - lent[1]))
+        if (own := (np.isfinite(values + middles_c) & np.isnan(expected)).any(0)).any():
+            felt_c = np.full(values.shape, np.nan)
+            felt_c[:, own] = self._of_channels(gauges.sensors[own], days, site, weeks)
+            # If most of a channel fails alike, it feels a temperature that no year has.
+            unseen_k = (_SEASONS_K - (high_c - low_c)).clip(0)
+            felt_c = _or(felt_c, middles_c).clip(low_c - unseen_k, high_c + unseen_k)
+            expected = _or(expected, levels + slopes * (felt_c - middles_c))
+        slopes = np.where(np.isnan(celsius), 0, slopes)
+        return JudgedDays(values, _or(expected, levels), levels, celsius, slopes)
 
     def _lines_of(
         self, gauges: PastStarts, weeks: Sensors, known: Floats, site: Site, is_lent: bool
@@ -90,22 +94,27 @@ class Pasts:
                     span = range(stop - PAST_DAYS, min(weeks.max() - SKIPPED_DAYS, stop + PAST_DAYS))
                     past = self._days(gauges, span, site)
                     if is_lent:
-                        past[1] = self._channels_celsius(gauges.sensors, span, site)
+                        past[1] = self._of_channels(gauges.sensors, span, site)
                 line = _line(*past[:, stop - span.start - PAST_DAYS : stop - span.start, own])
             self._lines[key] = line
             lines[:, :, own] = np.where(applies[:, own], line[:, None], lines[:, :, own])
         return lines
 
-    def _channels_celsius(self, sensors: Sensors, days: range, site: Site) -> Floats:
-        """By day and sensor, the median of its channel's thermometers."""
-        channels = site.channels_of(sensors).tolist()
-        for channel in {each for each in channels if (each, days) not in self._lent}:
-            members = np.flatnonzero(site.measures(everyone := np.arange(site.sensors)))
-            members = members[site.channels_of(everyone)[members] == channel]
-            lenders = members[:: -(-len(members) // _LENDERS)]
-            from_start = PastStarts(lenders, np.full_like(lenders, days.start), np.zeros_like(lenders))
-            self._lent[channel, days] = medians(*self._days(from_start, days, site).swapaxes(1, 2))[1]
-        return np.stack([self._lent[channel, days] for channel in channels], 1)
+    def _of_channels(self, sensors: Sensors, days: range, site: Site, weeks: Sensors | None = None) -> Floats:
+        """By day and sensor, its channel's temperature. With `weeks`, it is what the values imply."""
+        channels, is_felt = site.channels_of(sensors).tolist(), weeks is not None
+        for channel in {each for each in channels if (each, days, is_felt) not in self._lent}:
+            members = np.flatnonzero(site.measures(np.arange(site.sensors)))
+            members = members[site.channels_of(members) == channel]
+            chosen = members[:: -(-len(members) // _LENDERS)]
+            lenders = PastStarts(chosen, np.full_like(chosen, -(2**31)), np.zeros_like(chosen))
+            values, celsius = self._days(lenders, days, site)
+            if weeks is not None:
+                own_weeks = np.broadcast_to(weeks[:, None], values.shape)
+                levels, middles_c, slopes, *_ = self._lines_of(lenders, own_weeks, values, site, False)
+                celsius = middles_c + (values - levels) / np.where(slopes == 0, np.nan, slopes)
+            self._lent[channel, days, is_felt] = medians(values.T, celsius.T)[1]
+        return np.stack([self._lent[channel, days, is_felt] for channel in channels], 1)
 
     def _days(self, gauges: PastStarts, days: range, site: Site, only_over: bool = False) -> Floats:
         """The values and the temperatures, each by day and sensor. A day is over with its last block."""
@@ -126,6 +135,10 @@ class Pasts:
         table = np.full((2, len(days), len(gauges.sensors)), np.nan)
         table[:, found["day"] - days.start, found["column"]] = found.select(value, celsius).to_numpy().T
         return table
+
+
+def _or(table: Floats, other: Floats) -> Floats:
+    return np.where(np.isnan(table), other, table)
 
 
 def _line(values: Floats, celsius: Floats) -> Floats:
