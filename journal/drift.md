@@ -44,11 +44,10 @@ A run of days is sought over `drift_days` and a week. Only a sensor whose run re
 
 ## Decisions that could go either way
 
-- **A new baseline starts the past afresh.** Nothing in a site's files tells a new gauge from a new calibration. Keeping the past wherever the raw value does not step would spare the 28 blind days
-  after a calibration, but it would be a guess, and a new gauge with another slope would page.
+- **A new baseline first started the past afresh.** Nothing in a site's files tells a new gauge from a new calibration. That was wrong: see [drift that goes on](drift-goes-on.md).
 - **The alarm is dated by the day that completed its run,** like other alarms by their readings. A backlog's alarms then have the same times at any speed. Its `round` is the last before the check,
   so in a `run` over the radio it can differ between two runs.
-- **`back` is always `unknown`.** The stations do not judge a sensor again while it is in alarm. A reset accepts the present level, so no bulk reset should include it unasked.
+- **`back` is always `unknown`.** A reset accepts the present level, so no bulk reset should include it unasked.
 - **No gate for released stations.** They cannot read a site that sets `drift`, so none can meet the alarm.
 
 ## Wrong guesses

@@ -1,7 +1,7 @@
 """The promises about alarms, worked out from the verdicts by the rules as docs/alarms.md words them."""
 
 from collections import defaultdict
-from itertools import groupby
+from itertools import groupby, pairwise
 from statistics import median
 
 from harness.audit.site import DAY_S, DRIFT, DRIFT_DAYS, OFF_ROUNDS, ON_ROUNDS, UNREACHED_ROUNDS, seconds
@@ -236,9 +236,17 @@ def drift_rises_on_its_day(era):
             }
             days = {day: median(own) for day, own in by_day.items()}
             due = {drift_day(days, weekday) for weekday in range(7)}
-            got = [seconds(each["time"]) // DAY_S for each in raised[name]][: 1 if era.earlier else None]
+            firsts = [each for each in raised[name] if not each["escalated"]]
+            got = [seconds(each["time"]) // DAY_S for each in firsts][: 1 if era.earlier else None]
             fits = len(got) == 1 and got[0] in due if got else None in due or max(due) >= max(days) - 1
             yield fits, f"{name} is due on one of {due}, and rose on {got}"
+            for last, event in () if era.earlier else pairwise(raised[name]):
+                before, now = (
+                    {each["sensor"]: abs(each["value"] - each["expected"]) for each in own["drifts"]}
+                    for own in (last, event)
+                )
+                has_doubled = any(now[each] > 2 * before[each] - 0.1 for each in before)
+                yield has_doubled, f"{event['alarm']} rose again, from {before} to {now}"
 
 
 def page_delays(era):
