@@ -76,6 +76,10 @@ Reading it from the log at each request would have needed a second reader for th
 Two wrong guesses showed in old tests. A sensor that moved just after its rise had that move taken into its first nine values, so only those near the first count.
 And a sensor's own first listings passed for its values from before.
 
+The model's test that a sensor has left the value of its page took the witnesses' whole change for heat. That failed both ways when most witnesses failed too.
+Of 10,001 gauges that failed and recovered together, 4,667 stayed `not back`. And a warming that undid the fall of most of a channel made its first member `back`.
+So the witnesses' change also counts from before the rise, and never for less than its part that came without leaps.
+
 ### What it costs
 
 - A mesh watches nine more sensors in each channel that has an outlier's alarm.

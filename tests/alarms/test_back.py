@@ -163,6 +163,30 @@ def test_a_gauge_that_is_read_hourly_is_back_though_its_page_showed_an_older_rea
         assert resettable(cluster)["S4"]["move"] == 0
 
 
+def fed_backs(tmp_path, steps):
+    site = random_site(
+        tmp_path / "site", sensors=steps.shape[1], channels={"strain": {"k": 3, "threshold": D}}
+    )
+    judge = CentralJudge(site)
+    with served(site, tmp_path) as cluster:
+        for number, row in enumerate(steps):
+            cluster.save(judge.decision(number, row, judge.distances(row[None])[0], None))
+        return [each["back"] for each in resettable(cluster).values()]
+
+
+def test_sensors_are_back_though_most_witnesses_had_failed_with_them(tmp_path):
+    steps = np.full((20, 40), 600.0)
+    steps[3:6, :33] += 1000 + 100 * np.arange(33)
+    assert fed_backs(tmp_path, steps) == ["back"] * 33
+
+
+def test_heat_that_undoes_the_fall_of_most_of_a_channel_brings_no_sensor_back(tmp_path):
+    steps = np.full((110, 40), 600.0) + np.clip(np.arange(110) - 30, 0, 3 * D)[:, None]
+    steps[5:, 0] -= 3 * D
+    steps[25:, 1:30] -= 3 * D
+    assert fed_backs(tmp_path, steps) == ["not back"]
+
+
 def test_alarms_of_a_release_that_kept_no_moves_are_never_called_back_without_a_baseline(
     tmp_path, monkeypatch
 ):

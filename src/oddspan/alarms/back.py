@@ -52,6 +52,7 @@ class _Present(NamedTuple):
     shift: float | None
     level: float | None
     """Less the shift. These two are None unless they can be compared with those of its rise."""
+    heat: float = 0
 
     @classmethod
     def of(cls, evidence: Evidence, latest: Sample) -> "_Present":
@@ -63,7 +64,9 @@ class _Present(NamedTuple):
         offset = median([own - each for own, each in heard] or [value])
         if level is None or not evidence.is_witnessed:
             return cls(value, centre, offset, None, None)
-        return cls(value, centre, offset, median(each.shift for _, each in recent if each), level)
+        weathers = [each for _, each in recent if each]
+        shift, heat = median(each.shift for each in weathers), median(each.heat for each in weathers)
+        return cls(value, centre, offset, shift, level, heat)
 
 
 class _Move(NamedTuple):
@@ -132,13 +135,22 @@ def of_outlier(values: AlarmValues, evidence: Evidence, before: Sample | None) -
     if abs(found.size) >= tolerance + found.slack:
         reason = _REBASED.reason if is_rezeroed else _MOVED if found.is_since_rise else _NOT_BACK.reason
         return BackAnswer("not back", reason, found.size)
-    if (page := trace.page) and page.distance >= d:
-        heat = 0 if page.shift is None or now.shift is None else now.shift - page.shift
-        if abs(now.value - page.value) - abs(heat) < d:
-            return BackAnswer("not back", _STILL_APART, found.size)
+    page = trace.page
+    if page and page.distance >= d and abs(now.value - page.value) - _carried(values, trace, now) < d:
+        return BackAnswer("not back", _STILL_APART, found.size)
     if doubt := _REBASED.reason if is_rezeroed else _FEW if trace.unlisted < VALUES else found.doubt:
         return BackAnswer("unknown", doubt, found.size)
     return BackAnswer("back", _ON_BASELINE if has_baseline else _AS_BEFORE, found.size)
+
+
+def _carried(values: AlarmValues, trace: ValueTrace, now: _Present) -> float:
+    """How far heat or a load may have carried it from its gravest page. The witnesses may fail too."""
+    if not (trace.page and (then := trace.page.weather)) or now.shift is None:
+        return 0
+    shifts = [then.shift]
+    if values.before and trace.before is not None:  # They may have failed with it.
+        shifts.append(values.before.value + values.before.zero - trace.before)
+    return max(min(abs(now.shift - each) for each in shifts), abs(now.heat - then.heat))
 
 
 def _rescaled(values: AlarmValues, now: _Present, has_baseline: bool, tolerance: float) -> BackAnswer:
@@ -171,8 +183,9 @@ def _change(
     if max(trace.steepest_with(now.level), abs(trace.risen - sound)) < tolerance <= abs(move):
         return _Move(move, _GRADUAL, heat, not is_known)
     # In a flood, a lorry's leap is enough for a rise, so the leap must have lasted.
-    has_leapt = abs((trace.risen if trace.is_flooded else levels[0]) - sound) >= 2 * tolerance
-    if not (is_known and (has_leapt or trace.is_excused)):
+    own_leap = values.before and _move(values.before, values.raised)
+    leap = abs(trace.risen - sound) if trace.is_flooded else max(abs(levels[0] - sound), abs(own_leap or 0))
+    if not (is_known and (leap >= 2 * tolerance or trace.is_excused)):
         return _Move(move, _NO_BEFORE, 0, not is_known)
     return _Move(move, _HOT if abs(move) + heat >= tolerance / _TOLERANCE else None)
 

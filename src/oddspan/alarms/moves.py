@@ -32,7 +32,7 @@ class GravestPage(NamedTuple):
     instant: int
     value: float
     distance: float
-    shift: float | None
+    weather: Weather | None
 
 
 class ValueTrace(Struct, omit_defaults=True, gc=False):
@@ -103,7 +103,7 @@ class ValueTrace(Struct, omit_defaults=True, gc=False):
     def note_page(self, mark: ListedReading, terms: Terms, weather: Weather | None) -> None:
         value, distance = mark.value * terms.resolution, mark.distance * terms.resolution
         if self.page is None or distance >= self.page.distance:
-            self.page = GravestPage(mark.instant, value, distance, weather and weather.shift)
+            self.page = GravestPage(mark.instant, value, distance, weather)
 
 
 class Evidence(NamedTuple):
@@ -198,7 +198,8 @@ class Moves(Struct, omit_defaults=True):
                 own = kept[lane] = self.witnesses.get(lane) or Witnesses(instant, instant)
                 sensors, since = witnesses_of(site, index), own.since
                 read = {sensor: steps * channel.resolution for sensor, steps in _steps_of(values, sensors)}
-                if weather := own.take(read, instant, still_rounds(site, index), len(sensors)):
+                leap = (channel.threshold_steps or 1) * channel.resolution
+                if weather := own.take(read, instant, still_rounds(site, index), len(sensors), leap):
                     found[index] = weather
                 if own.since != since and self.usual:
                     self._usual[: site.sensors][site.channel_of == index] = np.nan

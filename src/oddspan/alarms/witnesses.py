@@ -38,6 +38,8 @@ class Weather(NamedTuple):
     shift: float
     centre: float | None = None
     """The median of their values, once they have been heard."""
+    heat: float = 0
+    """The shift without its leaps, which are loads or failures."""
 
 
 class Witnesses(Struct, omit_defaults=True):
@@ -54,7 +56,9 @@ class Witnesses(Struct, omit_defaults=True):
     scatters: list[tuple[float, float]] = field(default_factory=list)
     """At the last instants: how far a witness usually lay from the shift, and from the centre."""
 
-    def take(self, values: dict[int, float], instant: int, still: int, count: int) -> Weather | None:
+    def take(
+        self, values: dict[int, float], instant: int, still: int, count: int, leap: float
+    ) -> Weather | None:
         """`values` are of some of its `count` witnesses. None if too few have been heard for too long."""
         least = min(_LEAST_WITNESSES, count)
         if values and len(self.origins) < least and instant - self.known > still:
@@ -68,7 +72,7 @@ class Witnesses(Struct, omit_defaults=True):
         if len(said) < least:
             said = {s: each for s, each in self.said.items() if abs(instant - each.instant) <= still} | said
         if len(said) >= least:
-            weather = self._weigh([*said.values()], instant)
+            weather = self._weigh([*said.values()], instant, leap)
         elif abs(instant - self.known) <= still:
             weather = self.last
         else:
@@ -83,9 +87,11 @@ class Witnesses(Struct, omit_defaults=True):
         self.origins = {sensor: own for sensor, own in self.origins.items() if sensor in sensors}
         self.said = {sensor: own for sensor, own in self.said.items() if sensor in sensors}
 
-    def _weigh(self, said: list[Testimony], instant: int) -> Weather:
+    def _weigh(self, said: list[Testimony], instant: int, leap: float) -> Weather:
         changes, values = [each.change for each in said], [each.value for each in said]
-        weather = Weather(median(changes), centre := median(values))
+        shift, centre = median(changes), median(values)
+        step = shift - self.last.shift
+        weather = Weather(shift, centre, self.last.heat + (step if abs(step) < leap else 0))
         if (newest := max(each.instant for each in said)) >= self.known:
             self.known, self.last = newest, weather
         if newest == instant:
