@@ -84,7 +84,7 @@ def test_downloads_give_the_medians_of_one_file_wherever_they_end(tmp_path, proc
 
     def await_medians(so_far):
         until(lambda: archived(cluster.url()) == wanted(so_far, 6))
-        until(lambda: checkpointed(cluster.folder(HOST)) >= played * site.round_slots)
+        until(lambda: checkpoint_of(cluster.folder(HOST)).get("slot", 0) >= played * site.round_slots)
 
     for records in downloads:
         own, played = slice(played, played + len(records)), played + len(records)
@@ -98,10 +98,33 @@ def test_downloads_give_the_medians_of_one_file_wherever_they_end(tmp_path, proc
         getattr(cluster, stop)(HOST)
 
 
-def checkpointed(folder):
-    """The slot of a host's checkpoint."""
+def checkpoint_of(folder):
     path = folder / "checkpoint"
-    return msgpack.decode(path.read_bytes()[32:])["slot"] if path.exists() else 0
+    return msgpack.decode(path.read_bytes()[32:]) if path.exists() else {}
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_restore_that_loses_a_revision_leaves_the_medians_that_were_yet_to_be_sent(
+    tmp_path, processes, restarts
+):
+    """The host never plays those rounds again, as the backup has them."""
+    site, truth = weathered_site(
+        tmp_path / "site", 6, 5000, start=START, interval_s=120, shape="star", round_seconds=120, loss=0
+    )
+    cluster = Deployment(tmp_path, processes, site, "ab", speed=3000)
+    until(lambda: (cluster.status().get("last_saved") or 0) > 250)
+    assert oddspan("backup", cluster.folder("a"), tmp_path / "backup").returncode == 0
+    edit_site(site.folder, tmp_path / "revised", sensors=with_cells("zero", S3=50))
+    assert oddspan("revise", tmp_path / "revised", "--to", cluster.url(), "--yes").returncode == 0
+    until(lambda: checkpoint_of(cluster.folder(HOST)).get("revision"))
+    cluster.lose(*"ab")
+    cluster.stop(*[HOST] * restarts)
+    shutil.copytree(tmp_path / "backup", cluster.folder("a"))
+    cluster.do("promote", "a", "--yes")
+    cluster.start(*"ab", *[HOST] * restarts)
+    until(lambda: cluster.status().get("serving"))
+    true = {key: own for key, own in wanted(truth, 6).items() if key[1] <= min(truth.rounds) + 1}
+    until(lambda: {key: own for key, own in archived(cluster.url()).items() if key in true} == true)
 
 
 def test_a_meshs_medians_come_back_after_a_restore(tmp_path, processes):

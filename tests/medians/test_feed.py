@@ -10,9 +10,10 @@ from statistics import median
 import pytest
 
 from harness.feeds import FEED, Bench, Fed, Logger, append, wired_site
+from harness.known import known_issue, symptom
 from harness.medians import FOUR_HOURS_S, Truth, rows_in, standing, weather
 from harness.processes import until
-from harness.sites import edit_site
+from harness.sites import edit_site, with_cells
 from oddspan import Results
 from oddspan.medians.outbox import MedianOutbox
 from oddspan.protocol.medians import MedianGap
@@ -156,6 +157,42 @@ def test_the_medians_of_a_lost_revision_come_back_however_it_is_settled(bench, t
     deliver(bench, archive)
     for block in 0, 1:
         assert served(archive, bench.first + block) == true_medians(bench, range(24 * block, 24 * block + 24))
+
+
+@pytest.mark.parametrize("discard", [False, True])
+def test_a_lost_revisions_medians_come_back_though_their_readings_are_forgotten(bench, tmp_path, discard):
+    bench.spool.medians._kept_bytes, backup, site = 0, bench.backup(), bench.history.site
+    bench.revise(
+        load_site(edit_site(site.folder, tmp_path / "lost", sensors=with_cells("zero", H2=40)), live=True)
+    )
+    bench.log(0, 80)
+    deliver(bench, [])
+    with bench.spool.transaction():
+        bench.spool.db.execute("UPDATE rounds SET cells = NULL WHERE cells IS NOT NULL")
+    bench.restore(backup)
+    revise(bench, tmp_path / "newer", 2)
+    bench.recover(discard=discard)
+    bench.run(70)
+    deliver(bench, archive := [])
+    wanted = true_medians(bench, range(24))
+    assert served(archive, bench.first) == [wanted[0], "REVISED" if discard else wanted[1], *wanted[2:]]
+
+
+@known_issue("a reading without its temperature is never judged, so nothing counts it")
+def test_late_records_for_a_forgotten_block_make_a_gap_though_the_thermometer_is_dead(bench, tmp_path):
+    bench.spool.medians._kept_bytes, site = 0, bench.history.site
+    warm = edit_site(site.folder, tmp_path / "warm", sensors=with_cells("per_kelvin", H1=2))
+    bench.revise(load_site(warm, live=True))
+    bench.log(0, 4)
+    bench.log(24, 100)
+    deliver(bench, archive := [])
+    append(bench.path, bench.logger.lines(range(4, 24)))
+    bench.run(70)
+    deliver(bench, archive)
+    first, *others = served(archive, bench.first)
+    assert others == ["NO_ROOM"] * 7
+    with symptom():
+        assert first == "NO_ROOM"
 
 
 def test_a_block_too_large_to_keep_still_takes_the_rest_of_its_backlog(bench):

@@ -7,6 +7,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from harness.known import known_issue, symptom
 from harness.medians import FOUR_HOURS_S, Truth, rows_in, standing, weather
 from harness.processes import until
 from harness.sites import random_site
@@ -142,6 +143,28 @@ def test_a_damaged_file_is_set_aside_and_costs_the_open_block(rig):
     rows = rig.rows(gaps=[first := min(rig.truth.rounds)])
     assert {(row.block, row.gap.name) for row in rows if row.gap} == {(first, "RESTARTED")}
     assert (folder / "medians.damaged").exists()
+
+
+@known_issue("a gateway cannot tell lost readings from the time before it was installed")
+@pytest.mark.parametrize("loss", ["emptied", "unwritable"])
+def test_a_gateway_that_restarts_without_its_blocks_first_readings_gives_a_gap(rig, loss):
+    path = rig.folder / "data" / "gateway_0" / FILE
+    if loss == "unwritable":
+        path.mkdir(parents=True)
+    rig.play(range(30))
+    rig.stop()
+    rig.port = path.unlink() if loss == "emptied" else path.rmdir()
+    rig.restart()
+    rig.play(range(30, 60))
+
+    def first_block():
+        rig.reply(60)
+        rig.port._repeat()
+        return [row for row in rows_in(rig.batches) if row.block == min(rig.truth.rounds)]
+
+    rows = until(first_block)
+    with symptom():
+        assert all(row.gap for row in rows)
 
 
 def test_the_example_gateway_delivers_the_block_in_which_it_was_stopped(processes, cluster):  # noqa: F811

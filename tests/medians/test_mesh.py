@@ -81,7 +81,7 @@ def test_a_host_reads_a_sensor_out_before_it_has_played_a_round_under_the_latest
     host = HostMedians()
     host.restore(KeptMedians(begun=[0]))
     run = MedianRun([SensorMedian(100, 0, value=1203)])
-    SiteMedians(History.played(load_site(tmp_path)).site, host)._add({3: run})
+    SiteMedians(History.played(load_site(tmp_path)).site, host).add({3: run})
     assert host.rows == [MedianRow(3, 100, 601.5, None, 0, rank=median_rank(ALL_READINGS, 0))]
 
 

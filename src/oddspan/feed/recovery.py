@@ -14,6 +14,8 @@ from oddspan.feed.spool import FeedSpool
 from oddspan.protocol.kept import KeptRevisions
 from oddspan.protocol.revisions import slim, whole
 from oddspan.site.history import History, SiteRevision, digest_after
+from oddspan.site.model import SiteSide
+from oddspan.site.revised import RevisedSite
 
 
 class Loss(Struct, frozen=True):
@@ -126,12 +128,16 @@ class RevisionCopy:
 
     def _rename(self, history: History, common: int) -> None:
         """The rounds of a lost revision go by its twin. Without one, the revision before it goes on."""
-        names, number = {}, common - 1
+        names, number, site = {}, common - 1, history.sites[common - 1]
+        site, successions = site.whole if isinstance(site, SiteSide) else site, {}
         for revision, twin in self._twins(history, common):
             number = twin or number
+            site = RevisedSite(revision.files, site, history.local, effect=revision.effect)
+            successions[revision.number] = site, history.sites[number]
             names[self._digests[revision.number]] = history.digests[number]
             if twin:
                 renamed = history.digests[twin], self._digests[revision.number]
                 self._db.execute("UPDATE OR REPLACE labels SET digest = ? WHERE digest = ?", renamed)
+        self._spool.medians.batches.pass_on(names.keys(), successions, history)
         state = self._spool.state
         state.intervals = [(first, names.get(digest, digest)) for first, digest in state.intervals]

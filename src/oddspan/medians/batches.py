@@ -2,16 +2,18 @@
 
 import sqlite3
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from itertools import islice
 from typing import Final
 
 from msgspec import msgpack
 
 from oddspan.medians.outbox import WINDOW, MedianOutbox
-from oddspan.protocol.medians import MedianBatch
+from oddspan.medians.rule import by_revision, passed_on
+from oddspan.protocol.medians import MedianBatch, in_batches
 from oddspan.protocol.messages import StationToGateway
 from oddspan.site.history import History
+from oddspan.site.model import Site
 
 SAVED_S: Final = 7 * 86400.0
 
@@ -29,6 +31,19 @@ class KeptBatches:
             if (revision := max(row.revision for row in batch.rows)) < len(history.digests):
                 row = batch.digest, history.digests[revision], msgpack.encode(batch)
                 self._db.execute(f"{sql} ON CONFLICT (digest) DO UPDATE SET under = ?2", row)
+
+    def pass_on(
+        self, lost: Iterable[bytes], successions: Mapping[int, tuple[Site, Site]], history: History
+    ) -> None:
+        """The batches of these `lost` revisions now go by others. `successions` has each one's number and
+        site, and the log's site that takes its place."""
+        for under in lost:
+            sql = "DELETE FROM median_batches WHERE under = ? RETURNING body"
+            for (body,) in self._db.execute(sql, (under,)).fetchall():
+                rows = []
+                for revision, own in by_revision(msgpack.decode(body, type=MedianBatch).rows).items():
+                    rows += passed_on(own, *successions[revision]) if revision in successions else own
+                self.add(in_batches(rows), history)
 
     def keep_only(self, log_id: str) -> None:
         """Forgets those that another log has saved."""

@@ -10,7 +10,7 @@
    and then the one with more temperatures.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import Final, TypeVar
 
 import numpy as np
@@ -99,5 +99,37 @@ def rows_of(
         )
         for sensor, revision, resolution, gap, rank, value, temperature in zip(
             *(each[revisions >= 0].tolist() for each in columns), strict=True
+        )
+    ]
+
+
+def by_revision(rows: Iterable[MedianRow]) -> dict[int, list[MedianRow]]:
+    found: dict[int, list[MedianRow]] = {}
+    for row in rows:
+        found.setdefault(row.revision, []).append(row)
+    return found
+
+
+def passed_on(rows: Sequence[MedianRow], lost: Site, site: Site) -> list[MedianRow]:
+    """A lost revision's rows, under another. A sensor that this reads otherwise has a gap, which any row
+    made of its readings replaces."""
+    sensors = site.named([lost.names[row.sensor] for row in rows])
+    rows = [row for row, measures in zip(rows, site.measures(sensors), strict=True) if measures]
+    sensors = sensors[site.measures(sensors)]
+    were, are = _terms(lost, np.array([row.sensor for row in rows], np.int64)), _terms(site, sensors)
+    return [
+        row._replace(sensor=sensor, revision=site.revision)
+        if was == now
+        else MedianRow(sensor, row.block, None, None, site.revision, MedianGap.REVISED)
+        for row, sensor, was, now in zip(rows, sensors.tolist(), were, are, strict=True)
+    ]
+
+
+def _terms(site: Site, sensors: Ints) -> list[tuple[object, ...]]:
+    channels = (site.channels[each] for each in site.channels_of(sensors).tolist())
+    return [
+        (zero, per_kelvin, channel.unit, channel.resolution, channel.range)
+        for zero, per_kelvin, channel in zip(
+            site.zeros(sensors), site.per_kelvin(sensors), channels, strict=True
         )
     ]

@@ -10,11 +10,12 @@ so the meters show a real mesh's cost.
 """
 
 from collections.abc import Iterable, Iterator, Mapping
+from contextlib import suppress
 from datetime import UTC, datetime
 from typing import Final
 
 import numpy as np
-from msgspec import Struct, structs
+from msgspec import DecodeError, Struct, msgpack, structs
 
 from oddspan.api.times import readings_ms, unix_ms
 from oddspan.log.calendar import Dated
@@ -23,10 +24,12 @@ from oddspan.medians.rule import ALL_READINGS, CELSIUS_STEP, gap_rank, in_unit, 
 from oddspan.mesh.config.versions import revisions_made
 from oddspan.mesh.median_notes import DAY_BLOCKS, KEPT_BLOCKS, MedianRun, SensorMedian
 from oddspan.mesh.medians import MedianKeeper, OpenBlock
+from oddspan.mesh.routes import Flash
 from oddspan.mesh.sensor import Sensor
 from oddspan.protocol.medians import BLOCK_MS, MedianBatch, MedianGap, MedianRow, RoundBlocks, in_batches
 from oddspan.protocol.radio import Firmware
 from oddspan.protocol.wire import Answer
+from oddspan.site.history import History
 from oddspan.site.model import Site
 
 START_TIME: Final = datetime(2027, 1, 1, tzinfo=UTC)
@@ -45,6 +48,8 @@ class KeptMedians(Struct, frozen=True):
     open: dict[int, OpenBlock] = {}
     """By sensor, only once the file is played or the host is stopped in good order. Each takes 1 KB."""
     last: RoundBlocks | None = None
+    digests: tuple[bytes, ...] = ()
+    """Of the revisions that its rows and the sensors' flash go by."""
 
 
 class HostMedians:
@@ -63,9 +68,9 @@ class HostMedians:
         self.last = kept.last
         """Of the last round that it has played. After a pause, the next one's date says nothing of that."""
 
-    def kept(self) -> KeptMedians:
+    def kept(self, digests: tuple[bytes, ...]) -> KeptMedians:
         batches = [*self.outbox.batches.values(), *in_batches(self.rows)]
-        return KeptMedians(batches, [*self.begun], {**self.open}, self.last)
+        return KeptMedians(batches, [*self.begun], {**self.open}, self.last, digests)
 
     def cut_batches(self) -> None:
         self.outbox.add(in_batches(self.rows))
@@ -113,7 +118,7 @@ class SiteMedians:
         """Takes the medians out of a gateway's message."""
         if not (isinstance(message, Answer) and message.medians):
             return message
-        self._add({sensor: MedianRun.decode(body) for sensor, body in message.medians.items()})
+        self.add({sensor: MedianRun.decode(body) for sensor, body in message.medians.items()})
         return structs.replace(message, medians={})
 
     def keep_open(self, sensors: Iterable[tuple[int, Firmware]]) -> None:
@@ -123,15 +128,15 @@ class SiteMedians:
     def read_out(self, sensors: Iterable[tuple[int, Firmware]], is_last: bool) -> None:
         """A next download may add to a block that the readings' end cuts short, so that one stays open."""
         sensors = [*sensors]
-        self._add({sensor: keeper.read_out() for sensor, keeper in _keepers(sensors)})
+        self.add({sensor: keeper.read_out() for sensor, keeper in _keepers(sensors)})
         if is_last:
             found = {sensor: own for sensor, keeper in _keepers(sensors) if (own := keeper.so_far())}
             counts = {sensor: count for sensor, (_, count) in found.items()}
-            self._add({sensor: MedianRun([median]) for sensor, (median, _) in found.items()}, counts)
+            self.add({sensor: MedianRun([median]) for sensor, (median, _) in found.items()}, counts)
             self.keep_open(sensors)
         self._host.cut_batches()
 
-    def _add(self, notes: Mapping[int, MedianRun], counts: Mapping[int, int] | None = None) -> None:
+    def add(self, notes: Mapping[int, MedianRun], counts: Mapping[int, int] | None = None) -> None:
         """A sensor hears of a revision late, so only the host can tell which of its blocks that has cut.
 
         Raw values do not depend on a baseline. So those of later blocks go by that revision whether the
@@ -164,6 +169,22 @@ class SiteMedians:
                 else:
                     row = _row(sensor, median._replace(gap=MedianGap.REVISED), spanned[0], step, count)
                 self._host.rows.append(row)
+
+
+def salvaged(kept: KeptMedians, flash: Mapping[int, bytes], history: History) -> list[MedianBatch]:
+    """From sensors whose flash a restore has made void, and their host: all but lost revisions' medians."""
+    common = sum(own == other for own, other in zip(kept.digests, history.digests, strict=False))
+    if not common:
+        return []
+    site, host, notes = history.sites[common - 1].side(), HostMedians(), {}
+    host.restore(kept)
+    for sensor, body in flash.items():
+        with suppress(DecodeError):
+            if own := msgpack.decode(body, type=Flash).medians:
+                notes[sensor] = MedianKeeper(own, site.round_slots).read_out()
+    SiteMedians(site, host).add(notes)
+    rows = (*(row for batch in kept.batches for row in batch.rows), *host.rows)
+    return in_batches(row for row in rows if row.revision < common)
 
 
 def _keepers(sensors: Iterable[tuple[int, Firmware]]) -> Iterator[tuple[int, MedianKeeper]]:

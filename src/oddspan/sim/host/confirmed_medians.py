@@ -8,6 +8,9 @@ import time
 from pathlib import Path
 from typing import Final
 
+from msgspec import structs
+
+from oddspan.medians.rule import by_revision
 from oddspan.medians.wired import GatewayMedians
 from oddspan.protocol.medians import MedianBatch
 from oddspan.protocol.messages import StationToGateway
@@ -32,9 +35,14 @@ class ConfirmedMedians:
             self._kept.close()
 
     def hear(self, history: History, reply: StationToGateway, confirmed: list[MedianBatch]) -> None:
-        """`confirmed` are the batches of the host's outbox for which that reply has receipts."""
-        self._confirmed += confirmed
+        """`confirmed` are the batches of the host's outbox for which that reply has receipts.
+
+        Each revision's rows are kept apart, so that the loss of one revision holds back no others.
+        """
+        for batch in confirmed:
+            self._confirmed += map(MedianBatch, by_revision(batch.rows).values())
         is_due = reply.archived or time.monotonic() >= self._looked_s + _LOOK_S
         if is_due and reply.leads and not reply.more:
-            self._kept.hear(history, reply, self._confirmed)
+            receipts = [*reply.archived, *(batch.digest for batch in self._confirmed)]
+            self._kept.hear(history, structs.replace(reply, archived=receipts), self._confirmed)
             self._confirmed, self._looked_s = [], time.monotonic()

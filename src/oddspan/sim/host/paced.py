@@ -61,7 +61,7 @@ from oddspan.sim.host.host import Host
 from oddspan.sim.host.marks import Marks
 from oddspan.sim.host.pace import Pace, most_lag_slots
 from oddspan.sim.host.tally import FileTallies
-from oddspan.sim.medians import KeptMedians
+from oddspan.sim.medians import KeptMedians, salvaged
 from oddspan.sim.medium import Medium, WorldChange
 from oddspan.sim.share import Share
 from oddspan.site.history import SiteRevision
@@ -116,6 +116,8 @@ class PacedHost(Host):
         """It has all the revisions of the stations that it reaches, and reaches some."""
         self._stale = False
         """Its nodes must be made anew, as when they hold letters of a revision that the log lacks."""
+        self._given_up: Checkpoint | None = None
+        """How such nodes last stood, for their medians."""
         self._life, self._is_first_life = draw_life(), False
         self._marks = Marks()
         self._download = FilePlacement(
@@ -156,6 +158,9 @@ class PacedHost(Host):
         former = usable.lasting_flash if usable else {}
         self._world = share.with_flash(flash or share.installer.recommission(former))
         self._medians.restore(usable.medians if usable else KeptMedians())
+        if not usable and (void := self._given_up or checkpoint):
+            held = {sensor: void.flash[sensor] for sensor in void.sensors}
+            self._medians.outbox.add(salvaged(void.medians, held, history))
         self._marks.held = list(usable.marks) if usable and (flash or former) else []
         self._around, self._latest, self._changes = dict(share.around), share, list[WorldChange]()
         self._saved_slot = current.slot if current else 0
@@ -228,6 +233,7 @@ class PacedHost(Host):
         self._stale |= not self._running and self._last_loss != self._client.last_loss
         self._stale |= self._informed and self._marks.foreign(self._follower.history.digests)
         if (replaced or self._stale) and self._running:
+            self._given_up = self._snapshot()
             self._lived, self._running = max(self._lived, self._medium.now + 1), False
         while self._follower.history is not self._history or self._stale:
             if self._running and time.monotonic() < self._scratch_retry_s:
@@ -333,7 +339,7 @@ class PacedHost(Host):
             self._gauge.record.dump(),
             self._marks.held,
         )
-        client, medians = self._client, self._medians.kept()
+        client, medians = self._client, self._medians.kept(digests)
         return structs.replace(checkpoint, log=client.log, last_loss=client.last_loss, medians=medians)
 
     def _report(self, report: HostToStation) -> None:
@@ -456,7 +462,7 @@ class PacedHost(Host):
         for host, neighbour in self._border.neighbours.items():
             neighbour.silent = not self._endpoint.is_up(host_name(host))
         self._pace = Pace(self._medium, slots_per_s, started_s)
-        self._running, self._started_s = True, started_s
+        self._running, self._started_s, self._given_up = True, started_s, None
         self._mark_own()
         self._note_round()
         self._report_due_s = -math.inf
