@@ -7,7 +7,8 @@ import pytest
 from msgspec import msgpack, structs
 
 from harness.side_trials import two_sided, verdict
-from harness.web.fake import Log, indexed
+from harness.web.fake import Log, indexed, served
+from harness.web.reports import words
 from oddspan.alarms.drifts import DAY_MS, DriftCheck, StoredDrift
 from oddspan.alarms.notes import Act
 from oddspan.archive.drift import DriftEnd
@@ -27,3 +28,12 @@ def test_a_reset_starts_each_sensors_past_afresh_at_the_time_of_its_own_side(tmp
     with closing(indexed(log)) as index:
         ends = [DriftEnd.of(each, lambda _: mesh_ms)[:2] for each in index.drift_alarms()]
     assert sorted(ends) == [([(0, 1)], mesh_ms), ([(1, 2)], fed.time_ms)]
+
+
+def test_the_report_has_a_fed_sensors_drift_though_the_mesh_has_made_no_round(tmp_path):
+    with served(two_sided(tmp_path / "site"), tmp_path) as cluster:
+        for tick in range(3):
+            cluster.save_late(fed := verdict(cluster.site, True, tick, SOUND))
+        drift = StoredDrift(1, 0, day := fed.time_ms // DAY_MS - 1, 630, 600, 10, None, 0)
+        cluster.save_note(msgpack.encode(DriftCheck(0, day + 1, 0, [drift])))
+        assert "The gravest is S1 drifting" in words(cluster.urls[0])

@@ -137,7 +137,7 @@ def gather(results: Results, start: When | None, end: When | None) -> PeriodFact
 
     earlier = results.events(range(stop), open_in=max(0, rounds.start - ACTING_ROUNDS))
     events = [each for each in earlier if until_s is None or acted_s(each, stop) <= until_s]
-    events = [each for each in events if rounds.stop or each.fed or each.action]
+    events = [each for each in events if rounds.stop or each.fed or each.action or is_dated(each)]
     if not is_latest and (site.fed_seconds or any(each.drift for each in every)):
         events += filter(is_dated, results.events(range(stop, whole.stop)))
     last_s = moment(end, time.max).timestamp() if end else inf
