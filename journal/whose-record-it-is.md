@@ -29,9 +29,10 @@ number, and other content lies there already, a like file must once have had the
 I first meant to give each file a pointer to the one before it by modification time. That would have cured seed 79190085 too. But a writer's clock can be set back, and `touch` reorders
 old copies, so it swaps one guess for another. The seed's cause was narrower: a head alone was taken as proof.
 
-The trials gained loggers whose files have one name. 0.5.0 fails 8 of the seeds 500 to 529 with them, two of those for its zeros, and this design none of 200 fresh ones.
+The trials gained loggers whose files have one name. 0.5.0 fails 8 of the seeds 500 to 529 with them, two of those for its zeros, and my first design none of 200 fresh ones.
+It then failed 5 of the next 145: a logger showed only a rotated copy at first, and its namesake's headed file joined that copy's stream. A file with a header now joins none in another folder.
 
-Two cases remain in which names decide. A lone copy in a neighbouring folder counts as an archive's. A numbered file counts as a copy once an earlier one has proved to be.
+Two cases remain in which names decide. For a first file without a header, a lone copy in a neighbouring folder counts as its archive's. A numbered file counts as a copy once an earlier one has proved to be.
 
 ## The writer
 

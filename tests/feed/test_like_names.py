@@ -146,3 +146,12 @@ def test_held_lines_that_came_together_name_all_their_sensors(begin, path):
     bench, logger = begin()
     write(bench, path, "time,sensor,value\n" + "".join(f"{logger.stamp(0)},H{n},600\n" for n in (1, 9, 999)))
     assert [each.subjects for each in by_cause(bench.spool).values()] == ["H9, H999"]
+
+
+@pytest.mark.parametrize("copy", ["south/strain.csv.1", "south/old/strain.csv.1"])
+def test_a_logger_that_shows_only_a_copy_at_first_shares_no_head_with_a_namesake(begin, path, copy):
+    bench, logger = begin(f"{path.parent}/**/*.csv*", at=2)
+    write(bench, path.parent / copy, f"{SOUTH}{logger.stamp(0)},605,600\n")
+    write(bench, path.parent / "north/strain.csv", f"{NORTH}{logger.stamp(0)},601,600\n")
+    write(bench, path.parent / "south/strain.csv", f"{logger.stamp(1)},615,600\n")
+    assert by_sensor(bench) == {"H1": [601], "H2": [600], "H5": [605, 615], "H6": [600]}

@@ -55,7 +55,7 @@ class Lineage:
             named = self._kin[layer, unrotated(watch.path if watch.rank == Rank.FILE else path)]
             own_named = [x for x in named if x[1] in watch.found or self._cursors[x].source == source]
             if watch.rank != Rank.FILE:
-                own_named = self._written_in(written, own_named)
+                own_named = self._written_in(written, own_named, is_headless)
             kin += map(self._cursors.__getitem__, own_named)
         last = max(kin, key=lambda each: each.modified_ns, default=None)
         return last if last and (is_headless or last.modified_ns <= stat.st_mtime_ns) else None
@@ -74,8 +74,13 @@ class Lineage:
             return undated_home(key[1])
         return home_of(key[1], self._plain[key[0], original])
 
-    def _written_in(self, home: str, keys: list[Key]) -> list[Key]:
-        """Copies outside that folder count only if it has none, as their own original may be yet to come."""
+    def _written_in(self, home: str, keys: list[Key], is_headless: bool) -> list[Key]:
+        """A copy in another folder may have an original that is yet to come.
+
+        So it counts only for a file that needs its head, and one outside only if there is no other.
+        """
+        if not is_headless:
+            return [x for x in keys if undated_home(x[1]) == home]
         own = [x for x in keys if home in (undated_home(x[1]), self._home(x, unrotated(x[1])))]
         return [x for x in own if f"{undated_home(x[1])}/".startswith(f"{home}/")] or own
 
@@ -93,4 +98,4 @@ class Lineage:
             )
         beside = (x for x in self._kin[layer, unrotated(path)] if undated_home(x[1]) == undated_home(path))
         streams = {self._cursors[x].stream for x in beside}
-        return stream in streams or not streams
+        return stream in streams if streams else undated_home(path).startswith(f"{undated_home(origin[1])}/")
