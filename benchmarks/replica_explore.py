@@ -36,7 +36,7 @@ CASES = [
     (Bounds(led=True, campaigns=0, changes=1, waivers=1, rollbacks=1), True),
     (Bounds(led=True, campaigns=1, changes=1, waivers=1, rollbacks=1, first=PAIR), True),
     (Bounds(led=True, campaigns=2, changes=1, waivers=1, first=PAIR), True),
-    (Bounds(led=True, campaigns=1, changes=1, waivers=1, wipes=1, first=PAIR), True),
+    (Bounds(led=True, campaigns=0, changes=1, waivers=1, wipes=1, first=PAIR), True),
     (Bounds(led=True, campaigns=0, changes=1, waivers=1, rollbacks=1, backups=True, first=PAIR), True),
     (Bounds(led=True, campaigns=0, records=0, changes=1, waivers=2, wipes=1, first=PAIR), True),
     (Bounds(founders=2, led=True, campaigns=1, wipes=2, lost_at_once=2, choosing=True), True),

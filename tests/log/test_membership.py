@@ -5,6 +5,7 @@ from dataclasses import replace
 import pytest
 from msgspec import structs
 
+from harness.known import known_issue, symptom
 from harness.log import replacements
 from harness.log.disk import RealDisk
 from harness.log.replacements import lose
@@ -563,7 +564,7 @@ def test_a_copy_that_holds_rounds_whose_loss_was_accepted_changes_nothing(cluste
     assert stations.run_until(lambda: stations.status("x").stale, 10) is None
 
 
-def test_a_copy_of_an_earlier_log_does_not_stop_an_empty_station_from_taking_the_new_one():
+def begun_anew_beside_a_copy():
     stations, _ = with_copy()
     stations.kill("x")
     for name in "abc":
@@ -571,6 +572,22 @@ def test_a_copy_of_an_earlier_log_does_not_stop_an_empty_station_from_taking_the
     stations.machines["a"].disk.initialise(structs.replace(stations.identity, log="new"))
     stations.rounds, stations.notes = [], []
     stations.run(1)
+    return stations
+
+
+@known_issue("an empty station that hears only a copy takes that copy's log")
+def test_a_station_that_starts_before_the_new_log_s_first_does_not_keep_an_old_copy_s_log():
+    stations = begun_anew_beside_a_copy()
+    stations.start("x"), stations.start("b")
+    stations.run(5)
+    stations.heal()
+    stations.run(10)
+    with symptom():
+        assert stations.status("b").identity.log == "new"
+
+
+def test_a_copy_of_an_earlier_log_does_not_stop_an_empty_station_from_taking_the_new_one():
+    stations = begun_anew_beside_a_copy()
     stations.heal()
     assert stations.run_until(lambda: all(stations.status(name).saving for name in "abc"), 10) is not None
     assert stations.status("b").identity.log == "new" and not stations.status("x").serving
