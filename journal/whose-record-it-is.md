@@ -38,3 +38,16 @@ Two cases remain in which names decide. For a first file without a header, a lon
 
 A LoRaWAN uplink names its device's EUI. Judging both of two namesakes would need a writer in each cell of each round, and would page for the stranger's values. Holding only the newer one
 would hold each replacement, and might hold the true one. So both are held while they send in turn, and the sensor's `unreached` alarm brings an operator.
+
+## What it cost
+
+`python -m benchmarks.feed_reading` gave these microseconds a record, as the least of four runs beside 0.5.0's. The machine was busy, and single runs differed by up to 90%.
+
+| form | 0.5.0 | now |
+|---|---|---|
+| `long` | 9.0 | 10.0 |
+| `flat` | 51 | 71 |
+| `chirpstack` | 54 | 76 |
+| `fast` | 34 | 40 |
+
+A query for each uplink's device had made `chirpstack` twice as slow, so the devices are kept in memory.

@@ -116,6 +116,7 @@ class ColumnLayout:
         self.width = max(n for n, cell in enumerate(self.headings, 1) if cell or n - 1 in self.clock)
         self._renamed = Index([*declared.sensors, *declared.thermometers], "name", "its declaration")
         self.plan = lru_cache(KEPT_PLANS)(self._planned)
+        self._may_ignore = bool(stated.ignore or site.ignore)
         self._is_passed_over = lru_cache(KEPT_PLANS)(partial(_is_passed_over, declared, roster))
         self.notices: list[str] = []
         self.spare_names: list[str] = []
@@ -313,7 +314,7 @@ class ColumnLayout:
 
     def is_wanted(self, cells: Sequence[Cell]) -> bool:
         """Nobody has confirmed a proposal, so what its `only` leaves out is held."""
-        if len(cells) == self.width and self._is_passed_over(self.name_in(cells)):
+        if self._may_ignore and len(cells) == self.width and self._is_passed_over(self.name_in(cells)):
             return False
         for column, wanted in self._only.items() if len(cells) >= self.width else ():
             if cells[column] not in wanted:

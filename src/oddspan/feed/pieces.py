@@ -294,6 +294,7 @@ class PieceReader:
         if isinstance(head, Head):
             sample = map(head.cells, [*head.records[:KNOWN_BY_LINES], *lines[:KNOWN_BY_LINES]])
             habits = self._habits(part, head.layout, sample)
+        unread = Fault(head if isinstance(head, str) else "")
         for row, line in enumerate(lines, first):
             if not line.strip():
                 continue
@@ -303,7 +304,7 @@ class PieceReader:
                 )
             else:
                 own = head if isinstance(head, Head) else None
-                fault = Fault(head if isinstance(head, str) else "")
+                fault = unread
                 if own and is_wanted(row):
                     fault = self._line(part, row, own, line, habits)
                 if fault is not None and row > opening.start and self._heads.is_header(own, line):
