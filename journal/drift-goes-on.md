@@ -50,10 +50,10 @@ They raise no alarm again, so a check that repeats the last one's drifts is neve
 ## Wrong guesses
 
 - A check that was given up was thought to block all later ones, by holding their id. Its placeholder has another id, and `test_a_check_that_was_given_up_is_made_again` passed before any change.
+- I let medians beyond the last check make the next one due. One that was dated years ahead then brought each day's check before that day's medians. They now wait until the rounds reach them.
 - I moved a fed sensor's drift alarm wholly to the fed side, which changed `fed` in events that 0.5.0 had served. Only its clock moves.
 
 ## What is left
 
-- A median that is dated years ahead stays on the list of those to check. Each day's check then comes before that day's last medians, which can delay a page by a day.
 - A sensor with fewer than 14 days of medians a year is never judged.
 - A backlog that holds both a drift and the later replacement of that gauge is judged only from the new gauge on.

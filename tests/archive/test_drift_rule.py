@@ -9,6 +9,7 @@ from msgspec import defstruct, msgpack, structs
 
 from harness.archives import FIRST_BLOCK, save_medians
 from harness.creeping import FIRST_DAY, creeping_site, damaged_months, rising_day, sound_months
+from harness.known import known_issue, symptom
 from harness.sites import with_cells
 from harness.web.fake import FakeBackend, Log
 from oddspan import UserError
@@ -119,6 +120,18 @@ def test_after_a_reset_only_the_days_since_count(checks):
     checks.found, checks.resets = {}, [DriftEnd([(0, 1)], (FIRST_DAY + 60) * DAY_MS)]
     checks.live(months, range(60, 160))
     assert checks.found == {0: 126} == {0: rising_day(months, 0, first_day=61)}
+
+
+@known_issue("a check judges each sensor only from its latest gauge on")
+def test_a_backlog_raises_the_drift_of_a_gauge_that_has_been_replaced_since(checks):
+    months = sound_months(0, SENSORS, 70)
+    months.values[6 * 50 : 6 * 57, 0] += 20
+    months.values[6 * 65 :, 0] += 100
+    before = months.batch(range(65))
+    checks.edit(sensors=with_cells("zero", S0="100"))
+    checks.take(70, before, months.batch(range(65, 70), revision=1))
+    with symptom():
+        assert checks.found == {0: 56}
 
 
 def test_a_new_gauge_starts_afresh_and_no_other_revision_does(checks):
@@ -294,6 +307,17 @@ def test_a_median_from_the_far_future_or_past_puts_no_check_off(checks):
     checks.live(months, range(40))
     checks.take(41, MedianBatch([MedianRow(1, block, 5, 5, 0) for block in (0, FIRST_BLOCK + 150_000)]))
     checks.live(months, range(40, 70))
+    assert checks.found == {0: 66}
+
+
+def test_a_median_from_the_far_future_brings_no_later_check_before_its_days_medians(checks):
+    months = sound_months(0, SENSORS, 70)
+    months.values[6 * 60 :, 0] += 20
+    checks.live(months, range(60))
+    checks.take(60, MedianBatch([MedianRow(1, FIRST_BLOCK + 150_000, 5, 5, 0)]))
+    checks.take(67)
+    checks.take(67, months.batch(range(60, 66)))
+    checks.take(67, months.batch(range(66, 67)))
     assert checks.found == {0: 66}
 
 

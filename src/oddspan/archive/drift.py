@@ -68,7 +68,11 @@ def due_days(store: ArchiveStore, site: Site, now_ms: int) -> range | None:
     last, tomorrow = store.read.check, now_ms // DAY_MS + 1
     without = (each.revision for each in site.lineage() if not each.judges_drift)
     off = max(without, default=-1)
-    if not (site.judges_drift and (notes := [each for each in store.read.unchecked if each.revision > off])):
+    notes = [each for each in store.read.unchecked if each.revision > off]
+    if last and not last.is_partial:
+        # Those that lay beyond it wait until the rounds have reached them.
+        notes = [each for each in notes if each.note >= last.notes or each.last < tomorrow * DAY_BLOCKS]
+    if not (site.judges_drift and notes):
         return None
     today = min(max(each.last + 1 for each in notes) // DAY_BLOCKS, tomorrow)
     first = min(each.first for each in notes) // DAY_BLOCKS
