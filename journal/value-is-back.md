@@ -80,6 +80,24 @@ The model's test that a sensor has left the value of its page took the witnesses
 Of 10,001 gauges that failed and recovered together, 4,667 stayed `not back`. And a warming that undid the fall of most of a channel made its first member `back`.
 So the witnesses' change also counts from before the rise, and never for less than its part that came without leaps.
 
+### What the product does
+
+`python -m benchmarks.weathered_resets 20000 640` plays the model's stories through the product, on 225 hangers, half of them behind a feed. Its mesh loses no readings, and has no archive.
+Each cell is after `--all --unknown`, and the brackets are for `--all` alone.
+
+| | 0.5.0 | now |
+|---|---|---|
+| Ended, of 452 damaged by the threshold or more | 166 (152) | 0 |
+| Ended, of 240 under a threshold that was raised twentyfold | 101 (101) | 0 |
+| Ended, of 99 raw ones that were damaged before they rose in a flood | 32 (4) | 27 (0) |
+| Ended, of 90 damaged by less than the threshold | 24 (1) | 8 (1) |
+| Left, of 4,926 sound raw ones in floods | 3,492 | 18 |
+| Left, of 7,217 sound ones with baselines in floods | 4,662 | 7 |
+| Left, of 640 repaired | 134 | 12 |
+
+That was before the cure for witnesses that fail. After it, 256 seeds from 21000 ended none of 270 in the first two rows, and left 16 of 3,890 in floods.
+The third row stays open: such a sensor reads like a sound one, and only the archive could tell.
+
 ### What it costs
 
 - A mesh watches nine more sensors in each channel that has an outlier's alarm.

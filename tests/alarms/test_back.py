@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from harness.processes import oddspan
 from harness.sites import edit_site, random_site, with_cells
 from harness.weathered_resets import KINDS, outcomes
-from harness.web.fake import as_watched, decide_exactly, served
+from harness.web.fake import START, as_watched, decide, decide_exactly, served
 from harness.web.helpers import eventually, http, small_site
 from oddspan.alarms.moves import Moves
 from oddspan.feed.judge import CentralJudge
@@ -185,6 +185,19 @@ def test_heat_that_undoes_the_fall_of_most_of_a_channel_brings_no_sensor_back(tm
     steps[5:, 0] -= 3 * D
     steps[25:, 1:30] -= 3 * D
     assert fed_backs(tmp_path, steps) == ["not back"]
+
+
+def test_a_mended_sensor_is_back_though_its_sound_readings_came_after_its_rise(tmp_path):
+    site, steps = small_site(tmp_path), np.full((30, 40), 4000.0)
+    steps[5:15, 4] += 1000
+    judge = CentralJudge(site)
+    made = [judge.decision(n, row, judge.distances(row[None])[0], None) for n, row in enumerate(steps)]
+    with served(site, tmp_path) as cluster:
+        for number in range(30):
+            cluster.save(made[number] if number >= 5 else decide(site, number, unreached=[(0, 40)]))
+            for late in made[:5] if number == 10 else ():
+                cluster.save_late(replace(late, time_ms=int(1000 * START.timestamp()) + 30_000 * late.round))
+        assert resettable(cluster)["S4"]["back"] == "back"
 
 
 def test_alarms_of_a_release_that_kept_no_moves_are_never_called_back_without_a_baseline(

@@ -135,6 +135,11 @@ class Course(Struct, omit_defaults=True):
         is_there = index < len(self.listings) and self.listings[index].instant == instant
         return self.listings[index] if is_there else None
 
+    def begins_after(self, instant: int) -> bool:
+        """Whether that instant comes before all its listings, also those that it has forgotten."""
+        firsts = [each.instant for each in self.listings[:1]] + [first for first, _ in self.forgotten[:1]]
+        return all(instant < each for each in firsts)
+
     def append(self, own: ListedReading, rule: Delays) -> None:
         """It comes after all readings so far."""
         own.quiet, self.quiet = self.quiet, 0

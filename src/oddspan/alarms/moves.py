@@ -45,6 +45,8 @@ class ValueTrace(Struct, omit_defaults=True, gc=False):
     """These two are of its last value."""
     start: int | None = None
     """The instant of its rise, unless another judge or an earlier release saw that."""
+    since: int | None = None
+    """`Witnesses.since`, as it was then."""
     page: GravestPage | None = None
     before: float | None = None
     """Its usual level before its rise, less the shift. Only a feed knows it."""
@@ -164,6 +166,10 @@ class Moves(Struct, omit_defaults=True):
                     trace.revise(outlier_terms(sensor, site), site.revision)
                 value = steps * trace.terms.resolution
                 trace.take(value, instant, weathers.get(channel), still_rounds(site, channel))
+            elif trace.before is None and (weather := weathers.get(channel)):
+                course, terms = alarmed[sensor], outlier_terms(sensor, site)
+                if course.begins_after(instant) and terms.is_like(trace.terms):  # A late record from before.
+                    trace.before = terms.level(steps) - weather.shift
         if is_calm is not None:
             self._follow_usual(values[:, is_calm], weathers, site)
         if is_revised:
@@ -186,7 +192,7 @@ class Moves(Struct, omit_defaults=True):
         channel = today.channels[today.channel_of[sensor]]
         threshold = channel.threshold_steps and channel.threshold_steps * channel.resolution
         own, still = self.witnesses.get(site.lanes[index]), still_rounds(site, index)
-        is_witnessed = own and trace.start is not None and own.since <= trace.start + still
+        is_witnessed = own and trace.start is not None and own.since == trace.since
         scatters = [median(each) for each in zip(*own.scatters, strict=True)] if own else []
         return Evidence(copy(trace), threshold, bool(is_witnessed), still, *scatters)
 
@@ -220,6 +226,7 @@ class Moves(Struct, omit_defaults=True):
             if then and not rise.escalated:
                 trace.start, trace.first = instant, [(terms.level(own.value), then.shift)]
                 trace.before = self._usual_of(sensor)
+                trace.since = self.witnesses[int(site.lanes_of([sensor])[0])].since
 
     def _note_floods(self, channels: dict[int, int], site: Site) -> None:
         """For good, so that a flood stays one while it is being reset."""
@@ -238,9 +245,13 @@ class Moves(Struct, omit_defaults=True):
         sensors = np.union1d(np.arange(len(self._usual)), known).astype(np.int64)
         sensors = sensors[old.measures(sensors) & new.measures(sensors)]
         alike = sensors[(old.gauging(sensors) == new.gauging(sensors)).all(axis=0)]
+        is_like = (old.per_kelvin(sensors) == new.per_kelvin(sensors)) & (
+            old.resolutions(sensors) == new.resolutions(sensors)
+        )
         for channel, lane in enumerate(new.lanes):
             if own := self.witnesses.get(lane):
-                own.keep({*np.intersect1d(witnesses_of(new, channel), alike).tolist()})
+                kept = np.intersect1d(witnesses_of(new, channel), sensors[is_like]).astype(np.int64)
+                own.keep(dict(zip(kept.tolist(), (new.zeros(kept) - old.zeros(kept)).tolist(), strict=True)))
         if self.usual:
             self._usual[np.setdiff1d(np.arange(len(self._usual)), alike)] = np.nan
         for sensor in sensors[old.lanes_of(sensors) != new.lanes_of(sensors)].tolist():

@@ -421,7 +421,9 @@ class OutlierAlarms(Struct, omit_defaults=True):
         seconds = common(ranges(listed.keys() & self.cases.keys()), at.rivals) if at.rivals else []
         for sensor, own in samples_in(values, [*members(union(at.fresh(alarmed), seconds))]).items():
             self.cases[sensor].read, self.cases[sensor].latest = own
-        counting = (sensor for sensor, each in self.courses.of.items() if each.count)
+        counting = (
+            s for s, each in self.courses.of.items() if each.count and not each.begins_after(at.instant)
+        )
         columns, is_there = find(values, np.array([*listed, *self.cases, *counting], np.int64))
         is_calm = np.ones(values.shape[1], bool)
         is_calm[columns[is_there]] = False

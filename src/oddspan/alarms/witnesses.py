@@ -46,7 +46,7 @@ class Witnesses(Struct, omit_defaults=True):
     """Of one channel."""
 
     since: int
-    """From this instant on its shifts can be compared."""
+    """The instant at which it began anew. Only shifts that were found since then can be compared."""
     known: int
     """The last instant with a shift of its own."""
     last: Weather = Weather(0)
@@ -83,9 +83,10 @@ class Witnesses(Struct, omit_defaults=True):
                 self.said[sensor] = Testimony(instant, value, value - origin)
         return weather
 
-    def keep(self, sensors: set[int]) -> None:
-        self.origins = {sensor: own for sensor, own in self.origins.items() if sensor in sensors}
-        self.said = {sensor: own for sensor, own in self.said.items() if sensor in sensors}
+    def keep(self, rezeroed: dict[int, float]) -> None:
+        """Only these stay witnesses, each with so much added to its zero."""
+        self.origins = {s: own - rezeroed[s] for s, own in self.origins.items() if s in rezeroed}
+        self.said = {s: own for s, own in self.said.items() if rezeroed.get(s) == 0}
 
     def _weigh(self, said: list[Testimony], instant: int, leap: float) -> Weather:
         changes, values = [each.change for each in said], [each.value for each in said]
