@@ -40,3 +40,5 @@ its confirmed batches instead, as a wired gateway does. In its checkpoint they w
 
 A block of 2 s rounds took 690 MB for 6,000 slow sensors, nearly all of it empty cells, and was pruned as soon as it had rows. A round now has a bit for each column and cells only for readings.
 Columns are worked in groups of like length, so eight fast gauges do not make the table of the slow ones tall.
+With rounds of 1 s and 6,000 slow sensors, an overload at a block's end now pages after 2 s, where the feed stood still for about 25.
+A full block of 6,000 sensors and 480 rounds costs the same as before. In three turns on a busy machine, its rows took 0.59, 0.46 and 0.60 CPU-seconds before, and 0.37, 0.40 and 0.59 after.

@@ -48,6 +48,13 @@ class Era:
         ]
 
     @cached_property
+    def rezeroed(self):
+        """The sensors that a revision has given a zero, also if the log has lost it."""
+        saved = (self.items[x["files"]] for x in self.of("proposal", ever=True) if x["status"] in (200, 201))
+        tables = (files["sensors.csv"].splitlines() for files in (*self.final["revisions"], *saved))
+        return {row["sensor"] for table in tables for row in csv.DictReader(table) if float(row["zero"])}
+
+    @cached_property
     def verdicts(self):
         return self.final["rounds"] + self.final["fed"] + self.final["late"]
 

@@ -161,7 +161,7 @@ def every_block_that_is_due_has_a_median_or_a_founded_gap(era):
             reason = gaps.get((name, block_s))
             is_founded = (
                 (reason == "no_reading" and true_median(era, name, block_s) is None)
-                or (reason == "revised" and any(zeros[name] for _, zeros in era.revisions))
+                or (reason == "revised" and name in era.rezeroed)
                 or (reason in ("restarted", "no_clock") and (name, block_s) in missed)
             )
             yield block_s in medians[name] or is_founded, f"{name} has {reason} in the block of {block_s}"

@@ -6,5 +6,5 @@ The host now keeps confirmed batches for a week in `medians.sqlite`, and sends t
 `test_a_meshs_medians_come_back_after_a_restore` shows it.
 
 That was not enough: without its exception, the audit found a day of every sensor's medians missing. A host installs its nodes afresh if the log lacks a revision that they have played, or if it starts after
-a restore, and their unsent medians went with their flash. It now reads them out first, as for a retired sensor. Only those that rest on a lost revision stay lost.
+a restore, and their unsent medians went with their flash. It now reads them out first, as for a retired sensor. Those that rest on a lost revision become the gap `revised`.
 `test_a_restore_that_loses_a_revision_leaves_the_medians_that_were_yet_to_be_sent` shows it.

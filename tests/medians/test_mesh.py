@@ -15,7 +15,7 @@ from oddspan.mesh.median_notes import MedianRun, SensorMedian
 from oddspan.mesh.routes import Flash
 from oddspan.protocol.medians import MedianGap, MedianRow
 from oddspan.sim.local import play
-from oddspan.sim.medians import HostMedians, KeptMedians, SiteMedians
+from oddspan.sim.medians import HostMedians, KeptMedians, SiteMedians, salvaged
 from oddspan.sim.share import Share, Staging
 from oddspan.site.history import History
 from oddspan.site.load import load_site
@@ -94,6 +94,19 @@ def test_new_routes_leave_a_sensor_its_medians_and_a_gateway_its_ledger(tmp_path
     new = installer.recommission(former | {1: msgpack.encode(sensor), 4: msgpack.encode(gateway)})
     assert msgpack.decode(new[1], type=Flash).medians == sensor.medians
     assert msgpack.decode(new[4], type=GatewayFlash).medians == gateway.medians
+
+
+def test_void_flash_gives_its_medians_and_a_gap_for_each_of_a_lost_revision(tmp_path):
+    history = History.begin(site := random_site(tmp_path, "star", 4))
+    fresh = Share(site, Staging("detector", 1, 0, False, 0, 1, 0)).installer.commission()
+    flash = msgpack.decode(fresh[1], type=Flash)
+    flash.medians.medians += [SensorMedian(100, 0, value=1203), SensorMedian(101, 1, value=1203)]
+    kept = KeptMedians(begun=[0, 101], digests=(history.digests[0], b"lost"))
+    rows = rows_in(salvaged(kept, {1: msgpack.encode(flash)}, history))
+    assert [(row.block, row.value, row.gap.name) for row in rows] == [
+        (100, 601.5, "NONE"),
+        (101, None, "REVISED"),
+    ]
 
 
 def test_a_rival_pays_for_no_medians(tmp_path):

@@ -9,6 +9,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from harness.known import known_issue, symptom
 from oddspan.errors import DecodeError
 from oddspan.medians.rule import MOST_STEPS
 from oddspan.mesh.downlink import Heading
@@ -127,6 +128,15 @@ def test_a_pause_between_two_rounds_costs_no_block():
     (rig := Rig(10)).take(0, [3] * 4)
     rig.keeper.take(9, 20, RoundBlocks(4, 1, 2, 3), None)
     assert rig.found == {0: 3, 2: 9}
+
+
+@known_issue("a sensor takes time that goes back for rounds that are played again")
+def test_rounds_that_a_new_time_zone_dates_earlier_leave_no_median_of_a_part():
+    (rig := Rig(10)).take(0, [3] * 19)
+    for number, block, after in (19, 0, 1), (20, 1, 2):
+        rig.keeper.take(9, 20, RoundBlocks(number, 0, block, after), None)
+    with symptom():
+        assert rig.found[1] in (3, "NO_CLOCK", "REVISED")
 
 
 def test_a_sensor_sends_the_last_day_once_a_day_and_nothing_before_its_first_block():

@@ -172,7 +172,7 @@ class SiteMedians:
 
 
 def salvaged(kept: KeptMedians, flash: Mapping[int, bytes], history: History) -> list[MedianBatch]:
-    """From sensors whose flash a restore has made void, and their host: all but lost revisions' medians."""
+    """From flash that a restore has made void, and from its host. What rests on a lost revision is a gap."""
     common = sum(own == other for own, other in zip(kept.digests, history.digests, strict=False))
     if not common:
         return []
@@ -181,10 +181,17 @@ def salvaged(kept: KeptMedians, flash: Mapping[int, bytes], history: History) ->
     for sensor, body in flash.items():
         with suppress(DecodeError):
             if own := msgpack.decode(body, type=Flash).medians:
-                notes[sensor] = MedianKeeper(own, site.round_slots).read_out()
+                notes[sensor] = MedianRun(own.medians)
     SiteMedians(site, host).add(notes)
-    rows = (*(row for batch in kept.batches for row in batch.rows), *host.rows)
-    return in_batches(row for row in rows if row.revision < common)
+    rows = [row for batch in kept.batches for row in batch.rows if row.revision < common] + host.rows
+    found = {row[:2] for row in rows}
+    rows += [
+        MedianRow(sensor, median.block, None, None, site.revision, MedianGap.REVISED)
+        for sensor, note in notes.items()
+        for median in note.medians
+        if sensor < site.sensors and (sensor, median.block) not in found
+    ]
+    return in_batches(rows)
 
 
 def _keepers(sensors: Iterable[tuple[int, Firmware]]) -> Iterator[tuple[int, MedianKeeper]]:
