@@ -104,7 +104,7 @@ class Truth:
             read = [round for round in chapter if not np.isnan(values[round])]
             unsound = [at for at, round in enumerate(read) if abs(values[round]) > THRESHOLD]
             for first, last in zip(unsound, unsound[ON_ROUNDS - 1 :], strict=False):
-                if last - first < ON_ROUNDS:
+                if last - first < ON_ROUNDS or abs(values[read[first]]) > LIMITS["high_high"]:
                     break
                 values[read[first]] = _undamaged(values[read[first]]) if sensor in HANGERS else 0
 
