@@ -60,6 +60,13 @@ def may_differ(figure, row, telling, served, wanted):
         return row[0].start < telling.script.first_timely
     if figure == "answers on what is back":  # It is unknown if a revision may hide the damage.
         return bool(ways & {"rename", "respell", "recalibrate"}) and (*row[:2], "unknown") in served[figure]
+    if figure == "gaps" and row[1] < telling.script.first_timely:  # A block without rounds has none.
+        block = slice(row[1], row[1] + telling.truth.block_rounds)
+        if not any(is_on[block].any() for is_on in telling.truth.is_on.values()):
+            return True
+    is_lacking_drift = figure in ("pages", "rises") and row[0] == "drift" and row in wanted[figure]
+    if "small_bounds" in ways and is_lacking_drift and any(each[0] == "drift" for each in served[figure]):
+        return True  # A day's drifts make several alarms, and only one whose sensor doubles rises again.
     if ways & LATE.keys():
         if figure in ("absences", "rises"):  # Such a sensor is unreached, and its pages wait for its records.
             return True

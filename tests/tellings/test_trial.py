@@ -2,16 +2,56 @@
 
 import pytest
 
-from harness.tellings.trial import Case, differences
+from harness.known import known_issue, symptom
+from harness.tellings.trial import Case, differences, shrunk
+from harness.tellings.truth import TRAITS
+from harness.tellings.ways import WAYS
+from oddspan.feed import audit
+
+MIXES = [
+    (1, "damage overloads outages shuffled restart restore recalibrate follower small_bounds"),
+    (2, "damage overloads swells lorries late live_mesh new_spool keep_newer rename topic"),
+    (3, "damage overloads blackout from_before dying_mesh no_caches no_keep_newer add respell"),
+    (4, "damage drift cold tilts backlog dated_mesh discard retire"),
+    (5, "damage overloads outages late dead_mesh small_spool"),
+]
+OPEN = [
+    (2006, "overloads outages dated_mesh", "report's alarms", "a reset bears the dated mesh's time"),
+    (3029, "damage shuffled dead_mesh discard", "report's alarms", "a report has an alarm that was over"),
+    (3038, "overloads rename", "exceedances", "a sensor that passes after a renaming joins no exceedance"),
+    (2, "live_mesh follower", "values served twice", "a fed value moves to the mesh's next round"),
+    (1010, "damage from_before", "answers on what is back", "late verdicts give no value from before"),
+]
+"""The tellings that still fail: a seed, its traits and ways, the one figure that is wrong, and why."""
 
 
 def case(seed, features):
     return Case(seed, frozenset(features.split()))
 
 
-@pytest.mark.parametrize(
-    ("seed", "features"),
-    [(1, "damage overloads outages shuffled restart restore recalibrate small_bounds")],
-)
+@pytest.mark.parametrize(("seed", "features"), MIXES)
 def test_a_mix_of_tellings_gives_the_true_figures(seed, features):
-    assert [*map(str, differences(case(seed, features)))] == []
+    found = differences(case(seed, features))
+    assert not found, "\n".join(map(str, found))
+
+
+@pytest.mark.parametrize(
+    ("seed", "features", "figure"), [pytest.param(*row, marks=known_issue(why)) for *row, why in OPEN]
+)
+def test_a_telling_that_was_found_to_differ_gives_the_true_figures(seed, features, figure):
+    found = differences(case(seed, features))
+    assert {each.figure for each in found} <= {figure}, "\n".join(map(str, found))
+    with symptom():
+        assert not found
+
+
+def test_each_trait_and_way_is_played_here():
+    assert {name for _, features, *_ in MIXES + OPEN for name in features.split()} == {*TRAITS, *WAYS}
+
+
+def test_a_feed_that_overlooks_a_restore_is_found_and_shrunk_to_that(monkeypatch):
+    monkeypatch.setattr(audit, "begin", lambda *_: None)
+    planted = case(6, "restart restore rename")
+    least, found = shrunk(planted, differences(planted))
+    assert str(least) == "--first 6 --seeds 1 --only restore"
+    assert any(str(each).startswith("told with restore, the values at the end lack") for each in found)
