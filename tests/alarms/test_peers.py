@@ -7,6 +7,7 @@ import pytest
 from msgspec import msgpack, structs
 
 from harness.hangers import DECK, HANGERS, SLACK, acknowledge_all, bridge, new_zeros, reset
+from harness.known import cases, known_issue, symptom
 from harness.sites import write_site
 from harness.web.fake import Log
 from oddspan.alarms.panel import Panel
@@ -228,3 +229,23 @@ def test_the_second_query_lists_what_a_plain_count_of_peers_does(tmp_path, seed)
         feed.play([row], gone)
         courses = feed.panel.tracker.outliers.courses.of
         assert {s for s, course in courses.items() if course.at(tick)} == apart
+
+
+@pytest.mark.parametrize(
+    "kept_bytes", cases([2**19, 6000], known_issue("only the latest readings are judged again"), 6000)
+)
+def test_a_brief_failure_in_a_crowd_alarms_however_late_the_crowd_s_failure_is_known(
+    tmp_path, monkeypatch, kept_bytes
+):
+    monkeypatch.setattr("oddspan.alarms.failures._KEPT_BYTES", kept_bytes)
+    feed, rows = Feed(tmp_path), bridge(110)
+    rows[5:, FIVE], rows[20:, 20], rows[25:35, SLACK] = 4000, 4000, 4000
+    feed.play(rows[:1])
+    feed.play(rows[1:20], range(HANGERS))
+    assert feed.play(rows[20:100]) == []
+    for tick in range(1, 20):
+        feed.late(tick, rows[tick])
+    risen = {sensor for _, sensor in feed.play(rows[100:])}
+    assert risen - {SLACK} == {*FIVE, 20}
+    with symptom():
+        assert SLACK in risen

@@ -8,6 +8,7 @@ from contextlib import closing
 import pytest
 from msgspec import msgpack
 
+from harness.known import known_issue, symptom
 from harness.web.fake import FakeBackend, Log, indexed, save_findings, served
 from harness.web.helpers import answered, small_site
 from oddspan.alarms import chronology
@@ -221,3 +222,38 @@ def test_what_the_webhook_has_yet_to_get_is_delivered_however_old_it_is(tmp_path
     index = filed(log, folder := tmp_path / "derived.histories")
     assert [*deliveries(index, after)] == [*deliveries(whole, after)] != []
     assert any(folder.glob("alarms-*")) == bool(delivered)
+
+
+def index_bytes(log, folder):
+    with closing(filed(log, folder / "derived.histories")) as index:
+        index.save(folder / snapshot.FILE)
+    return (folder / snapshot.FILE).stat().st_size
+
+
+@known_issue("an alarm that has cleared is listed until it is acknowledged, and so stays in memory")
+def test_cleared_alarms_that_nobody_acknowledges_do_not_make_a_stations_index_grow(tmp_path):
+    def size_after(alarms):
+        for number in range(alarms):
+            log.save(unreached=[(number % 40, number % 40 + 1)], times=11)
+            log.save(times=11)
+        return index_bytes(log, tmp_path)
+
+    log = Log(small_site(tmp_path))
+    few, many = size_after(50), size_after(150)
+    with symptom():
+        assert many - few < 300 * 50
+
+
+@known_issue("every action stays in memory, as its key stands for its request for ever")
+def test_old_actions_do_not_make_a_stations_index_grow(tmp_path):
+    def size_after(actions):
+        for _ in range(actions):
+            log.save_note(encode_note(Act(rng.randbytes(8), ("outlier-4-2",), "", "", rounds=1)))
+            log.save(outliers=[4], times=2)
+        return index_bytes(log, tmp_path)
+
+    log, rng = Log(small_site(tmp_path)), random.Random(0)
+    log.save(outliers=[4], times=3)
+    few, many = size_after(100), size_after(1000)
+    with symptom():
+        assert many - few < 1000 * 20

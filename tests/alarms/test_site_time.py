@@ -11,6 +11,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from harness.known import known_issue, symptom
 from harness.web.alarms import ALARM, hourly_site, post, set_clock, states
 from harness.web.fake import START, Log, decide, indexed, served
 from harness.web.helpers import answered, eventually, get, http, small_site
@@ -290,3 +291,47 @@ def test_a_lone_station_s_shelf_runs_out_on_time_though_the_records_clock_is_slo
     ]
     pending = answered(f"{live.urls[0]}/api/pending/alarms")
     assert [each["shelved"] for each in pending] == [True, False]
+
+
+def absences_raised(folder, gone, dated_s, saved_s):
+    """Works on S5 cover rounds 200 to 219, and it is `gone` in some of 400 rounds.
+
+    Both functions take the time at which a round is taken. They give the time that it bears,
+    and that at which it is saved.
+    """
+    site, start_ms = small_site(folder), int(1000 * START.timestamp())
+    log, lag, logged_ms = Log(site), RecordsLag(30_000), 0
+    steps = [(saved_s(30 * number), number) for number in range(400)]
+    for now_s, number in sorted([*steps, (5990, -1)]):
+        now_ms = start_ms + 1000 * now_s
+        if number < 0:
+            period = start_ms + 6_000_000, start_ms + 6_600_000
+            stamp = ActionStamp(start_ms, now_ms, 30_000)
+            log.save_note(encode_note(PlanWorks(b"works", [(5, 6)], None, *period, 0, 0, "", "", stamp)))
+            continue
+        made_up = decide(site, number, unreached=[(5, 6)] * (number in gone))
+        log.save(decision := replace(made_up, time_ms=start_ms + 1000 * dated_s(30 * number)))
+        lag.take(decision, now_ms)
+        if logged_ms != (logged_ms := lag.in_place_of(logged_ms)):
+            log.save_note(msgspec.msgpack.encode(ClockNote(now_ms, logged_ms)))
+    with closing(indexed(log)) as index:
+        events = [each.event for each in index.events(0, 999) if hasattr(each, "event")]
+    return [each.round for each in events if each.change == "raised"]
+
+
+@known_issue("a steady delay passes for a slow clock")
+def test_works_hide_no_earlier_absence_though_every_record_takes_ten_minutes_to_arrive(tmp_path):
+    gone = range(182, 197)
+    assert absences_raised(tmp_path / "prompt", gone, lambda s: s, lambda s: s + 1) == [191]
+    raised = absences_raised(tmp_path / "delayed", gone, lambda s: s, lambda s: s + 600)
+    with symptom():
+        assert raised == [191]
+
+
+@known_issue("only rounds that come at their own pace show a slow clock")
+def test_works_hide_no_later_absence_though_a_logger_with_a_slow_clock_uploads_in_batches(tmp_path):
+    gone = range(322, 337)
+    assert absences_raised(tmp_path / "prompt", gone, lambda s: s - 3600, lambda s: s + 1) == [331]
+    raised = absences_raised(tmp_path / "batches", gone, lambda s: s - 3600, lambda s: s - s % 600 + 571)
+    with symptom():
+        assert raised == [331]

@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 from typer.testing import CliRunner
 
+from harness.known import known_issue, symptom
 from harness.sites import with_cells
 from harness.web.fake import START, decide, served
 from harness.web.helpers import answered, get, http, small_site, with_sensor
@@ -173,3 +174,11 @@ def test_works_are_planned_listed_and_ended_by_command(cluster):
     assert raised(cluster) == [(21 + GONE, "unreached", ["S5"])]
     with pytest.raises(UserError, match="no works have the id 3"):
         command("end-works", url, 3)
+
+
+@known_issue("the two ends of a region are sorted")
+def test_a_region_whose_ends_are_reversed_is_refused(cluster):
+    """It may be a slip for 300 to 350, which would silence most of the site."""
+    answer = post(cluster, region={"x": [300, 35]}, **HOUR)
+    with symptom():
+        assert answer.status_code == 422

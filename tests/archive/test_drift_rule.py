@@ -347,3 +347,14 @@ def test_turning_drift_on_judges_the_present_by_the_past_that_is_kept(checks):
 def test_a_wrong_setting_is_named(tmp_path, settings, cause):
     with pytest.raises(UserError, match=cause):
         creeping_site(tmp_path, 4, strain=settings)
+
+
+@known_issue("a past without temperatures gives a flat line, so the seasons pass for drift")
+def test_no_sound_gauge_drifts_a_year_after_the_last_thermometer_has_died(checks):
+    months = sound_months(0, SENSORS, 540)
+    months.celsius[6 * 40 :] = np.nan
+    for today in range(30, 541, 30):
+        checks.take(today, months.batch(range(today - 30, today)))
+    assert min(checks.found.values(), default=540) > 365
+    with symptom():
+        assert not checks.found

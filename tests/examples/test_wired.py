@@ -10,12 +10,14 @@ import time
 from contextlib import nullcontext
 from datetime import datetime, timedelta
 from importlib.util import find_spec
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
 
 from harness import wired_example
 from harness.alarm_rules import play
+from harness.known import known_issue, symptom
 from harness.processes import assert_refused, oddspan, until
 from harness.sites import edit_site, with_cells
 from harness.wired_example import (
@@ -33,6 +35,7 @@ from oddspan.gateway import Ask, Port
 from oddspan.launch.ports import Ports
 from oddspan.log.decision import ranges
 from oddspan.net.config import load_cluster
+from oddspan.net.keys import make_keys
 from oddspan.net.transport import Endpoint, Handler
 from oddspan.protocol.messages import GatewayToStation, StationToGateway
 from oddspan.protocol.wire import Finish
@@ -361,3 +364,34 @@ def test_a_port_tells_of_a_stuck_gauge_at_once_and_again_in_its_turns(cluster):
         told += [round] * ((1, True) in first)
         assert first == again and (0, True) not in first
     assert told == [180, 241, 361]
+
+
+@known_issue("a process without a log remembers no station over a restart")
+def test_a_gateway_that_restarts_on_a_file_of_strangers_still_dials_the_stations_that_it_knew(
+    cluster, processes
+):
+    make_keys(Path((listed := load_cluster(cluster)).keys), listed.names)
+
+    async def dialled():
+        """The gateway's stations, once it has reported to a, or dials only others."""
+        reports = []
+        handler = Handler(GatewayToStation, lambda _, report: reports.append(report))
+        station = Endpoint(listed, "a", (port := Port(cluster)).site.round_slots, {"gateway": handler})
+        await station.listen()
+        async with port:
+            gateway = port._uplink._endpoint
+            await asyncio.to_thread(
+                until, lambda: gateway._dialling and (reports or "a" not in gateway.stations)
+            )
+        await station.close()
+        return gateway.stations
+
+    assert asyncio.run(dialled()) == ["a", "b"]
+    ports = processes.enter_context(Ports())
+    for old, new in zip(listed.stations, "de", strict=True):
+        edit(cluster, f'name = "{old.name}"', f'name = "{new}"')
+        edit(cluster, old.address, str(ports.prefer("127.0.0.1")))
+    assert load_cluster(cluster).station_names == ["d", "e"]
+    stations = asyncio.run(dialled())
+    with symptom():
+        assert {"a", "b"} <= {*stations}

@@ -7,6 +7,7 @@ from zoneinfo import ZoneInfo
 import pytest
 
 from harness.feeds import Logger, append, readings, wired_site
+from harness.known import known_issue, symptom
 from oddspan.feed import pieces
 from oddspan.feed.held import Stage
 from oddspan.log.decision import ranges
@@ -531,3 +532,28 @@ def test_a_time_that_stands_twice_in_autumn_s_first_hour_moves_no_later_line(beg
     bench.run(200)
     bench.save()
     assert [*map(readings, bench.rounds[:140])] == [[600 + n] for n in range(140)]
+
+
+@known_issue("each has the very bytes of an earlier message that is sent again")
+def test_a_corrected_logger_s_steady_messages_are_judged_as_they_come(begin):
+    """Its clock is twelve rounds fast for the first four."""
+    bench, logger = begin()
+    for record in range(20):
+        bench.hear(("pier", f"time,H1,H2,H3\n{logger.stamp(record + 12 * (record < 4))},600,600,600\n"))
+        bench.run(30)
+    times_s = {each.time_ms / 1000 for each in bench.verdicts() if each.covered}
+    unjudged = {record for record in range(4, 20) if logger.start_s + 30 * record not in times_s}
+    assert unjudged <= {12, 13, 14, 15}
+    with symptom():
+        assert not unjudged
+
+
+@known_issue("a first line in the repeated hour is taken for the earlier one unless it comes at once")
+def test_a_late_first_line_of_autumn_s_second_hour_is_not_dated_an_hour_early(begin, path):
+    """Record 15 is taken at the second 02:30, and comes ten minutes later."""
+    bench, logger = begin(at=16, more=BERLIN, round_seconds=600, start_s=AUTUMN_S)
+    append(path, logger.header + local(logger, 15, long=False))
+    times_s = {each.time_ms / 1000 for each in bench.run(300) if each.covered}
+    assert times_s or bench.warning
+    with symptom():
+        assert times_s <= {logger.start_s + 15 * 600}

@@ -7,6 +7,7 @@ from contextlib import closing
 import pytest
 
 from harness.feeds import Bench, Fed, Logger, append, readings, wired_site
+from harness.known import known_issue, symptom
 from harness.processes import oddspan, until
 from harness.sites import random_site
 from harness.two_sides import PierLogger, add_fed_channel
@@ -276,3 +277,12 @@ def test_an_added_gauge_s_first_records_keep_its_first_zero_though_its_last_was_
     bench.run(20)
     bench.save()
     assert [*map(readings, bench.late)] == [[600, 609]]
+
+
+@known_issue("a feed whose revisions the log lacks stands still until `recover-revisions` is run")
+def test_live_records_are_judged_once_the_site_that_a_restore_lost_is_saved_again(restored):
+    restored.revise(200)
+    verdicts = [each for _ in range(3) for each in restored.record()]
+    assert verdicts or restored.bench.lacks_revisions
+    with symptom():
+        assert any(each.tick >= 3 and each.covered == 8 for each in verdicts)

@@ -6,6 +6,7 @@ import shutil
 import pytest
 
 from harness.feeds import Bench, Logger, append, readings, wired_site
+from harness.known import known_issue, symptom
 from oddspan.errors import UserError
 from oddspan.feed import cells, reports
 from oddspan.log.values import values_of
@@ -906,3 +907,23 @@ def test_what_a_retired_sensor_has_logged_is_passed_over_though_it_is_back(
         bench.run(20)
         bench.save()
     assert [each.covered for each, _ in bench.saved] == [8, 7, 8]
+
+
+@known_issue("a record gets the zero of the time that it bears, however steadily its logger lags")
+def test_a_replaced_gauge_is_not_judged_under_the_old_zero_though_its_logger_s_clock_is_slow(
+    begin, path, tmp_path
+):
+    """The clock is ten rounds slow, and record 12 is the new gauges' first."""
+    bench, logger = begin(at=10, more=BATCHES)
+    append(path, logger.header)
+    for record in range(12):
+        append(path, logger.lines([record]))
+        assert [*map(readings, saved(bench))] == [logger.values(record)]
+        bench.now_s += 10
+        if record == 11:
+            bench.revise(wired_site(tmp_path / "revised", more=BATCHES, columns={"zero": 200}), dated=True)
+        bench.now_s += 5
+    append(path, logger.lines([12]))
+    judged = [*map(readings, saved(bench))]
+    with symptom():
+        assert logger.values(12) not in judged

@@ -706,3 +706,29 @@ def test_a_copy_that_was_off_while_every_station_was_exchanged_catches_up():
         stations.run(8, rounds)
     stations.start("x")
     assert settles(stations, rounds)
+
+
+@known_issue("a station that is left out makes no pair without an operator's word")
+def test_two_stations_save_on_though_one_of_them_was_cut_off_until_the_third_died():
+    stations, rounds = saving(leave_out_s=5)
+    stations.cuts = {(one, other) for name in "ab" for one, other in [(name, "c"), ("c", name)]}
+    stations.run(9, rounds)
+    assert saves_again(stations, rounds)
+    stations.kill("b")
+    stations.cuts = set()
+    saves = saves_again(stations, rounds, 30)
+    assert saves or stations.status("a").reason == "no pair: b is silent"
+    with symptom():
+        assert saves
+
+
+@known_issue("a station that restarts waits for every voter, and the exchange is not saved yet")
+def test_the_two_that_stay_save_on_though_one_restarts_amid_an_exchange():
+    stations, rounds = saving(leave_out_s=5)
+    stations.retire("c")
+    stations.edit_files("abd")
+    stations.start("d")
+    reboot(stations, rounds, "b")
+    saves = saves_again(stations, rounds, 30)
+    with symptom():
+        assert saves

@@ -2,6 +2,7 @@
 
 import pytest
 
+from harness.known import known_issue, symptom
 from harness.sites import random_site
 from oddspan.net.config import Cluster, Hosts, Station
 from oddspan.protocol.hostlink import HostToStation
@@ -71,3 +72,11 @@ def test_one_slow_save_cuts_no_repair_short_and_two_do_so_only_for_a_while(tmp_p
 
 def test_a_round_in_doubt_leaves_a_station_over_half_a_second_to_serve_it(tmp_path):
     assert 30 - decided_at_s(tmp_path, 0) > 0.5
+
+
+@known_issue("only two slow saves make a station end its rounds earlier")
+def test_a_station_that_suddenly_turns_slow_serves_no_round_after_its_deadline(tmp_path):
+    served_s = saved_at_s(tmp_path, [0.1] * 2 + [0.9] * 4)
+    assert max(served_s[:2] + served_s[4:]) < 30
+    with symptom():
+        assert max(served_s) < 30

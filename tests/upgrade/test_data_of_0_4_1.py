@@ -29,10 +29,12 @@ import pytest
 import oddspan
 from harness import processes as commands
 from harness.feeds import Fed, Logger
+from harness.known import known_issue, symptom
 from harness.processes import assert_exact, until
 from harness.upgrade.archives import holds, unpack
 from harness.upgrade.played_on import played_on
 from harness.web.helpers import http
+from oddspan.api.models import Change
 from oddspan.report.page import report
 from oddspan.site.load import load_site
 
@@ -136,3 +138,15 @@ def test_a_mesh_of_1ce651b1_plays_on_from_where_it_stopped(processes, tmp_path):
     assert_exact(site, rounds)
     events = until(lambda: (answer := http.get(f"{url}/api/events")).is_success and answer).json()
     assert holds(events[: len(served["events"])], served["events"])
+
+
+@known_issue("a delivery's key is the hash of its body, which has gained fields")
+def test_a_delivery_that_is_repeated_across_the_upgrade_from_1ce651b1_has_the_same_body(tmp_path):
+    served_by("1ce651b1.tar.xz", tmp_path)
+    deliveries = json.loads((tmp_path / "deliveries.json").read_text())
+    posted = next(each for each in deliveries if each["saved"])["changes"][0]
+    events = json.loads(msgspec.json.encode(list(oddspan.Results(tmp_path / "backup").events())))
+    event = next(each for each in events if holds(each, posted))
+    repeated = json.loads(msgspec.json.encode(msgspec.convert(event, Change)))
+    with symptom():
+        assert repeated == posted

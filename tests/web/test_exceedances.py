@@ -9,8 +9,11 @@ import numpy as np
 import pytest
 
 import oddspan
-from harness.overloads import Overloads, limited_site, save_readings, summary
+from harness.known import known_issue, symptom
+from harness.overloads import LIMITS, Overloads, limited_site, save_readings, summary
 from harness.processes import oddspan as command
+from harness.scenes import played
+from harness.sites import write_site
 from harness.web.fake import served
 from harness.web.helpers import answered, eventually, http
 from harness.web.reports import words
@@ -186,3 +189,35 @@ def test_the_report_dates_every_overload(cluster):
     assert "3 exceedances of a limit , of which 1 began before this period" in words(
         cluster, "2027-03-02T09:00"
     )
+
+
+@known_issue("a mesh gives the values of only the furthest eight sensors beyond a limit")
+def test_a_mesh_s_overload_has_its_peak_behind_eight_worse_sensors(tmp_path):
+    """Twelve pass the limit together, so none is an outlier. A smaller mesh would give every value."""
+    readings = np.zeros((18, 600))
+    readings[2:, :8], readings[16, -12:] = 200, 90
+    tree = [(sensor, 600 if sensor < 6 else sensor // 6 - 1) for sensor in range(600)]
+    site = write_site(
+        tmp_path / "site", readings, tree, channels={"strain": {"k": 2, "threshold": 30, **LIMITS}}
+    )
+    with served(site, tmp_path) as cluster:
+        for decision in played(site).decisions:
+            cluster.save(decision)
+        (overload,) = (each for each in listed(cluster) if each["round"] == 16)
+    assert overload["sensors"] == 12
+    with symptom():
+        assert overload["peak"] and overload["peak"]["value"] == 90
+
+
+@known_issue("sensors that pass a limit in turn join all that follows into one exceedance")
+def test_each_overload_is_listed_though_sound_sensors_keep_passing_a_tight_limit(tmp_path):
+    readings = np.zeros((200, 24))
+    for round in range(0, 200, 3):
+        readings[round, 2 * round // 3 % 24] = 41
+    readings[50, :8:2], readings[150, :8:2] = 100, 120
+    with served(limited_site(tmp_path), tmp_path) as cluster:
+        save_readings(cluster, readings)
+        peaks = {each["peak"]["value"] for each in listed(cluster)}
+    assert 120 in peaks
+    with symptom():
+        assert 100 in peaks

@@ -9,7 +9,9 @@ import pytest
 from msgspec import msgpack, structs
 from playwright.sync_api import expect
 
+from harness.known import known_issue, symptom
 from harness.processes import assert_refused, oddspan
+from harness.web.alarms import set_clock
 from harness.web.dashboard import ALARM_ROUNDS, alarms, served, small_site
 from harness.web.helpers import eventually, http
 from oddspan import Remote, UserError
@@ -302,3 +304,15 @@ def test_a_station_that_stops_while_it_waits_to_learn_of_a_token_answers_503(clu
         assert asked.wait(60)
         cluster.stop(1)
         assert answer.result().status_code == 503
+
+
+@known_issue("a station that is cut off cannot learn of a revocation, and serves its users for ever")
+def test_a_revoked_token_reads_nothing_at_a_station_that_has_been_cut_off_for_a_day(cluster, monkeypatch):
+    token = add(cluster, "Contractor", "viewer")
+    cluster.backends[1].frozen = cluster.tip
+    Remote(cluster.urls[0], TOKEN).revoke_user("Contractor")
+    ask(cluster.urls[1], "site", token)
+    set_clock(monkeypatch, service.wall_s() + 86_400)
+    answer = ask(cluster.urls[1], "site", token)
+    with symptom():
+        assert not answer.is_success

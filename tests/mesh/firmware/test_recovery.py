@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from harness.known import known_issue, symptom
+from harness.known import cases, known_issue, symptom
 from harness.scenes import check, event, played, power, schedule_of, unreached
 from harness.sites import random_readings, random_site, write_site
 from oddspan.mesh.downlink import LATEST_ROUNDS
@@ -234,3 +234,23 @@ def test_neither_a_death_nor_a_reboot_now_and_then_costs_a_census(tmp_path):
 def test_censuses_that_do_not_help_become_rare(tmp_path):
     asked = censuses(tmp_path, lambda number: number % 3 > 0)
     assert asked[0] < 25 and len(asked) <= 8
+
+
+@pytest.mark.parametrize(
+    "is_late", cases([False, True], known_issue("a late Finish's plan is dropped"), True)
+)
+def test_a_gateway_takes_the_stations_plan_though_its_finishes_come_after_their_rounds(
+    tmp_path, firmware, is_late
+):
+    def delivered(medium, row, slot, word):
+        if isinstance(word, Finish):
+            plans.append(word.plan)
+            slot = (word.round + 1) * site.round_slots if is_late else slot
+        deliver(medium, row, slot, word)
+
+    site, deliver, plans = random_site(tmp_path, "strip", 40, rounds=8, degree=10, loss=0), Medium.deliver, []
+    with patch.object(Medium, "deliver", delivered):
+        played(site)
+    assert plans[0] != plans[4] == plans[-1]
+    with symptom():
+        assert firmware[40]._plan.queries == [plans[-1]]
