@@ -244,7 +244,7 @@ def test_cleared_alarms_that_nobody_acknowledges_do_not_make_a_stations_index_gr
         assert many - few < 300 * 50
 
 
-@known_issue("every action stays in memory, as its key stands for its request for ever")
+@known_issue("every action stays in memory, and so do its events while its alarm stands")
 def test_old_actions_do_not_make_a_stations_index_grow(tmp_path):
     def size_after(actions):
         for _ in range(actions):
