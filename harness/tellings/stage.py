@@ -148,7 +148,7 @@ class Stage(ExitStack):
         fed, log.entries, log.notes, log.late, log.fed, log.tip, log.history = self._backup
         self.bench.restore(fed)
         self._handed, log.last_loss, log.kept = len(self.bench.saved), self.bench.losses, log.tip.size
-        shutil.rmtree(self._station_folder)
+        shutil.rmtree(self._station_folder, ignore_errors=True)
         self._backup_folder.rename(self._station_folder)
         log.start(0)
 

@@ -190,7 +190,8 @@ class Telling:
         kept, lost = self._layouts[: self._backed_up], self._layouts[self._backed_up :]
         self._layouts, self._backed_up, self._is_restored = [*kept], None, False
         if lost and self.ways & {"keep_newer", "no_keep_newer"}:
-            self._revise(top=9)
+            _, last = lost[-1]  # Going back to the old zeros amid a block would rightly leave a gap.
+            self._revise(top=9, suffix=last.suffix, unit=last.unit, zero_shift=last.zero_shift)
         newer = self._layouts[len(kept) :] if "keep_newer" in self.ways else []
         self.stage.recover(
             *(f"--{way.replace('_', '-')}" for way in self.ways & RESTORES.keys() - {"restore"})
