@@ -72,10 +72,11 @@ A drift alarm that waits for the next median after a backlog is a race. One mix 
 | Beside a dated mesh, a report had alarms from after its period | `damage,dated_mesh` |
 | There it also lacked alarms that were reset only after the period | `overloads,dated_mesh` |
 | Beside a mesh without rounds, a report has an alarm that was reset before its period | `damage,shuffled,dead_mesh,discard` |
+| After slow gauges have missed a reading, a report's availability is 0% without a mesh, and 100% beside one | `outages,blackout,tilts,live_mesh` |
 | A sensor that passes a limit just after a renaming does not join the exceedance from just before it | `overloads,rename` |
 | An alarm that late verdicts raise has no value from before, so a mended hanger is `not back` | `damage,from_before` |
 
-The first showed only with small bounds, and a model then repeated it with the real ones.
+The tests list those that are still open. The first showed only with small bounds, and a model then repeated it with the real ones.
 
 ## Where tellings may differ
 

@@ -18,6 +18,7 @@ MIXES = [
 OPEN = [
     (2006, "overloads outages dated_mesh", "report's alarms", "a reset bears the dated mesh's time"),
     (3029, "damage shuffled dead_mesh discard", "report's alarms", "a report has an alarm that was over"),
+    (3052, "outages blackout tilts live_mesh", "report's availability", "slow gauges count otherwise"),
     (3038, "overloads rename", "exceedances", "a sensor that passes after a renaming joins no exceedance"),
     (2, "live_mesh follower", "values served twice", "a fed value moves to the mesh's next round"),
     (1010, "damage from_before", "answers on what is back", "late verdicts give no value from before"),
