@@ -100,7 +100,8 @@ The third row stays open: such a sensor reads like a sound one, and only the arc
 
 ### What it costs
 
-- A mesh watches nine more sensors in each channel that has an outlier's alarm.
+- A mesh watches nine more sensors in each channel that has an outlier's alarm. On one seed of a site of 6,000 with weak links and 163 alarms, over 840 rounds, the projected life
+  fell from 5.15 to 4.78 years and the coverage from 99.5% to 99.3%, at the same share of raw. One seed cannot tell that from chance, and a second did not finish.
 - A round takes about 0.6 ms more with 60 standing outliers, by `python -m benchmarks.alarm_speed` on an overloaded machine. The checkpoint of 225 fed gauges with 49 alarms grew from 117 to 161 KB.
 - A flood without baselines is `unknown`, where an unmoved sensor was `back`. So is an alarm that rose under 0.5.0, unless it has a baseline.
 - A repaired sensor that has no value from before is `not back`, where it was `unknown`, as a further failure reads the same.
