@@ -43,3 +43,17 @@ A long name takes six bytes more, and a report has two. A bridge of 600 sensors 
 | 3 | 10.71% | 10.79% | 1,990 | 2,005 |
 
 So after a host's restart its mesh sends about 1% more than a real one would, and its hardest workers spend 1 to 2% more. A larger mesh was not measured.
+
+## From 24 bits to 46
+
+One restart in 16 million could still give a wrong verdict, so a life now draws 46 bits. With 48, the name of a gateway in a high row would not fit the longest number in a parcel.
+The number crosses the wire in new fields, as a station of 0.5.0 refuses a larger one in the old. While only one end has them, no life counts as the first, which is safe. Names of 24 bits in checkpoints and deposits still tell their rows.
+
+The same bridge was played again for 80 rounds. The worst 20 sensors' charge here includes sampling and sleep.
+
+| seed | of raw: short names, 24 bits, 46 bits | the worst 20 sensors, µC a round |
+|---|---|---|
+| 1 | 10.79%, 10.86%, 10.98% | 1,072, 1,078, 1,089 |
+| 2 | 10.57%, 10.65%, 10.78% | 1,080, 1,087, 1,103 |
+
+So a restarted host's mesh now sends about 2% more than a real one. A run without restarts is as it was.

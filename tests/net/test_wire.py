@@ -12,7 +12,7 @@ from harness import wire
 from oddspan.net.admission import PROTOCOL_VERSION
 
 RECORDS = {int(path.stem): json.loads(path.read_text()) for path in wire.RECORDS.glob("*.json")}
-DROPPED = {}
+DROPPED = {(3, "host to station"): [["life"]], (3, "station to host"): [["first_life"]]}
 """By version and message, the fields that the next version has dropped on purpose."""
 ONLY_READ = {(2, "checkpoint")}
 """The next version reads these, but saves its own in a field that this one does not know."""

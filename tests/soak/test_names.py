@@ -8,7 +8,12 @@ from harness.soak import planted
 from harness.soak.processes import simulated_time
 from harness.soak.scenario import Scenario
 from harness.soak.simulation import World, lasting_names
-from oddspan.mesh.routes import Flash
+from oddspan.mesh import downlink
+from oddspan.mesh.downlink import Heading, Parcel
+from oddspan.mesh.routes import Flash, Neighbour, author, row_of
+from oddspan.protocol.radio import LIFE_BITS
+from oddspan.settings.limits import MAX_GATEWAYS
+from oddspan.sim.host.paced import draw_life
 
 CALM = {"protocol": "detector", "shape": "strip", "sensors": 60, "degree": 8, "loss": 0, "burst_slots": None}
 CALM |= {"round_seconds": 30, "speed": 30, "stations": "abc", "mesh_faults": 0, "process_faults": 0}
@@ -96,3 +101,16 @@ def test_only_a_hosts_first_life_has_the_short_names_of_a_real_mesh(world):
         assert (names(world, home)[0] == {(0, 0, 0)}) == is_first
         world.kill_host(home, quietly=False)
         world.shelves[home].save(None)
+
+
+def test_two_lives_draw_the_same_number_less_than_once_in_a_trillion_times():
+    assert max(draw_life() for _ in range(20)) > 10**12
+
+
+@pytest.mark.parametrize("row", [0, 1, MAX_GATEWAYS])
+def test_a_name_of_any_life_crosses_the_air_and_tells_its_row(row):
+    """The last author is one that 0.5.0 gave."""
+    for name in author(row, 0), author(row, 1), author(row, 2**LIFE_BITS - 1), (row + 1) << 24 | 12345:
+        heading, parcel = Heading((name, 3), 9, True, True), Parcel(Neighbour(1, 32), b"", [])
+        assert downlink.decode(downlink.encode(heading, parcel, 5), parcel.to, 5)[0] == heading
+        assert row_of(heading.schedule) == row

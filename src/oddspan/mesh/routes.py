@@ -24,6 +24,8 @@ WAKERS: Final = 2
 collisions."""
 UNDECIDED: Final = 2**31
 """The start of a schedule that is still being sent."""
+_FORMER_LIFE_BITS: Final = 24
+"""In the names that 0.5.0 gave, which checkpoints and deposits still hold. No row needs so many."""
 
 
 def author(row: int, life: int) -> int:
@@ -37,7 +39,8 @@ def author(row: int, life: int) -> int:
 
 def row_of(schedule: ScheduleId) -> int:
     """Of the gateway that made it."""
-    return (schedule[0] >> LIFE_BITS) - 1 if schedule[0] >> LIFE_BITS else schedule[0]
+    named = schedule[0] >> LIFE_BITS or schedule[0] >> _FORMER_LIFE_BITS
+    return named - 1 if named else schedule[0]
 
 
 def write_schedule(out: Writer, schedule: ScheduleId) -> None:

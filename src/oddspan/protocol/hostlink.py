@@ -37,7 +37,7 @@ class HostToStation(GatewayToStation):
     """It waits for the others, as the station that it obeys has said."""
     earliest: Slot | None = None
     """While it waits to start: how far it can go back, to play again the rounds that got no verdict."""
-    life: Life = 0
+    drawn_life: Life = 0
     """While it waits to start: the number that it has drawn for this life."""
 
     def gateways(self) -> set[int]:
@@ -60,7 +60,7 @@ class StationToHost(StationToGateway):
     """The host may not start until its file is placed after this."""
     dated: tuple[Tick, Milliseconds] | None = None
     """The last saved round and its time, or else round 0 and when the log was made."""
-    first_life: Life = 0
+    first_drawn_life: Life = 0
     """Of this host. Only the leader of a log's first term says it, so no two lives ever hear their own."""
 
 

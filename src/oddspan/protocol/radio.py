@@ -44,8 +44,9 @@ from typing import Any, Final, Literal, Protocol, TypeVar
 
 from oddspan.settings import schema as settings
 
-LIFE_BITS: Final = 24
-"""Of the number that a host draws for each of its lives, and gives its gateways. No row needs so many."""
+LIFE_BITS: Final = 46
+"""Of the number that a host draws for each of its lives, and gives its gateways. With a gateway's row and two
+flags, that fills the longest number in a frame."""
 
 SAMPLE: Final = 0
 SEND: Final = 1

@@ -269,7 +269,7 @@ class PortServer:
 
     def _meet(self, host: int, report: HostToStation) -> None:
         """Once it is judging, a further host that is not ahead shows no round that it has missed."""
-        self._met[host] = report.life
+        self._met[host] = report.drawn_life
         begun = -(-report.slot // self._round_slots)
         if self.first_new == ENDLESS_ROUNDS:
             self._missed = max(self._missed, begun)
@@ -386,7 +386,7 @@ class PortServer:
             reply.dated = (last[0].tick, last[1]) if last else (0, start_ms) if start_ms else None
             reply.hold, reply.end = peer in self.peers.apart, self.placer.end_for(peer)
             if self.clock.term == FIRST_TERM and self.log_view.saving and not self.log_view.last_loss:
-                reply.first_life = self._met.get(peer, 0)
+                reply.first_drawn_life = self._met.get(peer, 0)
 
     def _may_start(self, peer: int, report: GatewayToStation) -> bool:
         """Only a station that conducts can borrow the revisions that it lacks."""

@@ -420,7 +420,7 @@ class PacedHost(Host):
             if (now_s > meet_until_s or met) and now_s >= self._report_due_s:
                 self._report_due_s = now_s + REPORT_S * stretch(self._cluster)
                 ready = HostToStation(self._saved_slot, running=False, earliest=self._earliest)
-                self._report(structs.replace(ready, life=self._life))
+                self._report(structs.replace(ready, drawn_life=self._life))
             await self._change(REPORT_S / 4)
 
     @property
@@ -553,7 +553,7 @@ class PacedHost(Host):
             self._notices.append((station, reply))
             self._informed = False
         self._client.hear(station, reply)
-        self._is_first_life |= reply.first_life == self._life
+        self._is_first_life |= reply.first_drawn_life == self._life
         if reply.dated:
             self._follow_dates(Dated(*reply.dated), reply)
         if self._running:
