@@ -5,15 +5,19 @@ from unittest.mock import Mock, patch
 import pytest
 
 from harness.known import known_issue, symptom
+from harness.mesh.decks import LoadedDeck
 from harness.mesh.lost_branches import FAULTS, round_with_a_lost_branch
 from harness.mesh.trunks import installed, no_new_schedule
-from harness.scenes import event, played, unreached
+from harness.scenes import event, played, power, unreached
 from harness.sites import random_site
 from oddspan.mesh.collect.members import Members
 from oddspan.mesh.collect.reports import Label, Question, Report
 from oddspan.mesh.collect.values import Kinds
 from oddspan.mesh.planner.trunk import Traffic
 from oddspan.mesh.routes import Route, SensorCluster
+
+LOADED = 44, 48
+"""Rounds of a measured schedule."""
 
 
 @pytest.mark.parametrize("seed", range(6))
@@ -59,3 +63,24 @@ def test_an_aggregator_whose_summaries_fill_its_memory_still_answers_again_for_w
     (report,) = from_child([1], call, b"few", earlier=((plan.name, (b"left" * 250,)),))
     assert report.earlier == ((plan.name, (b"own " + b"left" * 250,)),)
     assert members.known_bytes <= 2000
+
+
+def test_under_fades_the_search_for_a_lost_branch_leaves_the_verdicts_call_its_time(tmp_path):
+    deck = LoadedDeck(tmp_path, 120, LOADED, loss=0.06, seed=0, burst_slots=300)
+    decisions = played(deck.site, *(each for n in LOADED for each in deck.cut(105, n, 0))).decisions
+    assert [decisions[number].status for number in LOADED] == ["partial"] * 2
+    assert max(len(unreached(decisions[number])) for number in LOADED) <= 2 * 75
+
+
+@known_issue("the first call leaves after the fallback and waits for a detour, so the second has no time")
+def test_on_a_deep_mesh_a_branch_that_is_lost_between_two_passes_leaves_the_verdict_exact(tmp_path):
+    """A few sensors are rebooting, so the gateway awaits the fallback before it calls."""
+    deck, events = LoadedDeck(tmp_path, 180, LOADED, loss=0.01, seed=0), []
+    for turn, number in enumerate(LOADED):
+        events += deck.cut(70, number, 13)
+        for second, state in (0, "off"), (20, "on"):
+            events += power(deck.site, range(880 + turn, 900, 5), number, second, state)
+    decisions = played(deck.site, *events).decisions
+    assert decisions[LOADED[0] - 1].status == "complete"
+    with symptom():
+        assert [decisions[number].status for number in LOADED] == ["partial"] * 2

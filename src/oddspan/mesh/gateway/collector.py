@@ -284,10 +284,11 @@ class Collector:
             down += min(lull.stop - now, span * (SLOW_BEAT - 1) * beat // (2 * (beat + 5)))
         return max(0, self.call_due - now) + down + span * self._call_stretch // EVEN + 2 * beat
 
-    def passes_left(self) -> int:
-        """How many there is time for, if each has to wait for a branch."""
-        slots = self.pass_slots(0, unheard=True) + trunk.LATE_BEATS * self._link.timetable.beat
-        return (self.deadline - self._link.now) // slots
+    def passes_left(self, fading: bool = False) -> int:
+        """How many there is time for, if each has to wait for a branch. Fades make each twice as long."""
+        slots = self.pass_slots(0, unheard=True)
+        waiting = max(trunk.LATE_BEATS * self._link.timetable.beat, slots if fading else 0)
+        return (self.deadline - self._link.now) // (slots + waiting)
 
     def ask(
         self,
