@@ -345,6 +345,8 @@ class Sensor:
             detours.open_round(self.link, route)
         if role or self._forwarder.receivers():  # It would else acknowledge a parcel on a beat, and drop it.
             self._open_downlink()
+        if role and self._waking >= self.link.round:
+            self.link.tasks += (beacons.Waking(self.link, self.held.fallback.rank, self._waking_error),)
         cells = self._fallback_cells(route.sweeps)  # On the trunk it keeps them only while it lacks a child.
         delivered = role is None or (yield from carrier.relay.standing_pass(role, cells))
         if role and (carrier.relay.absent or carrier.relay.feeders.has_strays):
@@ -615,6 +617,8 @@ class Sensor:
     def _wake(self, beacon: Beacon) -> Steps[None]:
         link, fallback = self.link, self.held.fallback
         self._roll_call.wake()
+        # A branch of the trunk has gone to rest with it, whoever the beacon was meant for.
+        spreads = beacon.spread or (self.standing.state is SensorState.LOST and bool(self.held.route.role))
         if not beacon.local or self.standing.state is SensorState.BLIND:
             if self.standing.state in (SensorState.LOST, SensorState.BLIND):
                 self._woken = link.round
@@ -627,7 +631,7 @@ class Sensor:
             beacon.invite and (is_worse or is_below or self._carrier.may_have_carried(beacon.sender.node))
         ):
             self._helper = beacon.sender if beacon.invite else None
-        if beacon.spread and fallback.wakes and not beacon.local:
+        if spreads and fallback.wakes and not beacon.local:
             self._waking, self._waking_error = link.round + WAKING_ROUNDS - 1, beacon.error
             yield from beacons.wake_up(link, fallback.rank, beacon.error)
         yield from beacons.pass_on(link, fallback.rank, beacon.onward)

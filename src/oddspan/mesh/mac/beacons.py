@@ -24,7 +24,7 @@ from typing import Final, NamedTuple
 
 from oddspan.mesh.mac import frames
 from oddspan.mesh.mac.hopping import beacon_frequency, draw
-from oddspan.mesh.mac.link import Link
+from oddspan.mesh.mac.link import Broadcast, Link, Message, Outgoing
 from oddspan.mesh.routes import Neighbour
 from oddspan.mesh.timetable import TRAIN_LANES
 from oddspan.protocol.radio import BEACON_BYTES, BROADCAST, SCAN, Scanned, Steps
@@ -80,9 +80,13 @@ def _lane_frequency(lane: int, number: int) -> int:
     return _OTHERS[number // _DWELL_ROUNDS % len(_OTHERS)] if lane == TRAIN_LANES - 1 else _COMMON[lane % 2]
 
 
+def _payload(link: Link, slot: int, head: bytes) -> bytes:
+    return head + (link.base + slot).to_bytes(BEACON_BYTES)
+
+
 def _send(link: Link, slots: Iterable[int], on: int, head: bytes) -> Steps[None]:
     for slot in slots:
-        yield from link.broadcast(slot, head + (link.base + slot).to_bytes(BEACON_BYTES), on)
+        yield from link.broadcast(slot, _payload(link, slot, head), on)
 
 
 def invite(
@@ -109,12 +113,31 @@ def pass_on(link: Link, rank: int, onward: Sequence[int]) -> Steps[None]:
 
 def wake_up(link: Link, rank: int, error: int) -> Steps[None]:
     """For clocks that are out by up to `error` slots."""
+    slots = _wake_up_slots(link, rank, error)
+    yield from link.run_tasks(slots.start)
+    yield from _send(link, slots, beacon_frequency(link.node, link.round), _head(rank, _SPREAD))
+
+
+def _wake_up_slots(link: Link, rank: int, error: int) -> range:
     length = min(link.timetable.train_slots, 2 * error + 3)
     start = _middle(link, rank) - length // 2
-    yield from link.run_tasks(start)
-    yield from _send(
-        link, range(start, start + length), beacon_frequency(link.node, link.round), _head(rank, _SPREAD)
-    )
+    return range(start, start + length)
+
+
+class Waking:
+    """The task of sending a wake-up, for a sensor whose part in the trunk may not be over by then."""
+
+    __slots__ = ("outgoing",)
+    cells: Sequence[int] = ()
+
+    def __init__(self, link: Link, rank: int, error: int) -> None:
+        on, head = beacon_frequency(link.node, link.round), _head(rank, _SPREAD)
+        self.outgoing: list[Outgoing] = [
+            Broadcast(slot, on, _payload(link, slot, head)) for slot in _wake_up_slots(link, rank, error)
+        ]
+
+    def take(self, message: Message) -> Message:
+        return message
 
 
 def _middle(link: Link, rank: int) -> int:
