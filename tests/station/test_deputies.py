@@ -152,7 +152,7 @@ def test_a_deposit_that_the_scratch_file_has_damaged_is_asked_for_again(fleet):
 def test_a_wide_outage_reads_the_links_of_only_the_meshes_that_a_deputy_can_reach(fleet):
     with patch.object(fleet, "links", wraps=fleet.links) as links:
         said = mandates(Deputies(), fleet, 0, dict.fromkeys(range(10), Custody(0)))
-    assert (said[9].adopted_meshes, links.call_count) == ([10, 11, 12], 3)
+    assert (said[9].adopted_meshes, links.call_count) == ([10, 11, 12, 13, 14, 15], 6)
 
 
 def test_scattered_outages_get_their_deputies_a_hundred_in_each_round(fleet):

@@ -116,7 +116,8 @@ class Timetable:
         # Where most sensors hear only a gateway, or all hear one, that needs a cell for each.
         direct = extent.gateway_links * (1 in (extent.usual_links, extent.hops))
         crowd = extent.usual_links // 2  # Each sensor in earshot needs the air for a frame and its retries.
-        cells = max(_LEVEL_SLOTS * min(extent.hops + 1, _CELL_LEVELS), 4 * direct, 3 * crowd)
+        family = max(direct, extent.dependants)
+        cells = max(_LEVEL_SLOTS * min(extent.hops + 1, _CELL_LEVELS), 4 * family, 3 * crowd)
         backup, hop = _BACKUP_LEVEL_SLOTS * min(extent.hops + 1, _CELL_LEVELS), _HOP_SLOTS * hops
         backup = max(backup, direct, crowd)
         # The hops come three times: the standing pass with its fallback, and a further pass down and up.
@@ -192,6 +193,11 @@ class Timetable:
     def last_call(self) -> int:
         """A later one would hardly be answered in time."""
         return max(self.downlink, min(self.trains, self.deadline - (self.trunk_end - self.backups.stop) // 2))
+
+    @property
+    def longest_trunk_hops(self) -> int:
+        """Over more, a standing pass is not over by the downlink."""
+        return (self.downlink - self.backups.stop) // (self.beat + _LEAST_HOP_SLOTS)
 
     def is_overrun_by(self, span: int) -> bool:
         """Whether a trunk with this greatest lead has too little time, as one through several meshes has."""

@@ -636,7 +636,9 @@ class Site(ABC):
             fewest = self._fewest_hops(nodes, links)
             hops = np.where(hops > limits.ROOMY_HOPS + RETRIED_HOPS * fewest, fewest, hops)
         counts = hops.max(), np.median(degree[sensors]), degree[sensors].max(), degree[~sensors].max()
-        return Extent(*(max(1, round(float(count))) for count in counts))
+        inner, shares = links.among(nodes), sensors / (degree - 1).clip(1)
+        dependants = np.bincount(np.append(inner.a, inner.b), shares[np.append(inner.b, inner.a)], len(nodes))
+        return Extent(*(max(1, round(float(count))) for count in (*counts, dependants[sensors].max())))
 
     def _fewest_hops(self, nodes: NDArray[np.int64], links: Links) -> NDArray[np.float64]:
         among = links.among(nodes)

@@ -17,6 +17,8 @@ class Extent(NamedTuple):
     """Of a sensor."""
     gateway_links: int
     """The most that a gateway has."""
+    dependants: int = 0
+    """The most children that a sensor can expect, once each of its neighbours has lost one other link."""
 
 
 @dataclass(frozen=True)

@@ -13,6 +13,7 @@ import numpy as np
 from msgspec import structs
 
 from oddspan.api.holdings import Holding
+from oddspan.mesh.timetable import Timetable
 from oddspan.protocol.wire import Answer, Custody, Deposit, Finish, Mandate
 from oddspan.site.model import Site
 from oddspan.station.conductor import Word
@@ -20,8 +21,10 @@ from oddspan.station.spill import Spilled, SpillFile
 
 _SILENT_ROUNDS: Final = 3
 """A gateway that is still connected is absent once it has not answered in so many."""
-_MOST_ADOPTED_MESHES: Final = 3
-"""Of one deputy. A trunk through more meshes would not fit the round."""
+_TRIED_MESHES: Final = 3
+"""A deputy is given so many whatever their size. It serves as much of them as its trunk has time for."""
+_MOST_ADOPTED_SENSORS: Final = 18_000
+"""A deputy plans for all of its sensors together, and its neighbours carry all their reports."""
 _MOST_RANKED: Final = 100
 """Newly absent gateways in one round. Ranking one's candidates takes 30 ms, so any others wait their turn."""
 _RESIDENT_GATEWAYS: Final = 50
@@ -36,6 +39,13 @@ def _candidates(site: Site, row: int) -> list[int]:
     ties = Counter(homes[homes != row].tolist())
     direct = Counter((ends[ends >= site.sensors] - site.sensors).tolist())
     return sorted(ties.keys() - {-1}, key=lambda each: (-direct[each], -ties[each], each))
+
+
+def most_adopted_meshes(site: Site) -> int:
+    """Of one deputy: as many as a trunk can cross in time, were they all in a row and of the deepest kind."""
+    extent = site.timed.extent
+    crossed = Timetable.of(site.round_slots, extent).longest_trunk_hops // (2 * extent.hops)
+    return max(_TRIED_MESHES, min(crossed, _MOST_ADOPTED_SENSORS * site.gateways // site.sensors))
 
 
 class _Deposited(NamedTuple):
@@ -126,7 +136,10 @@ class Deputies:
         absent = [row for row in rows if number - last[row] >= (_SILENT_ROUNDS if row in up else 1)]
         serving = {row: row for row in self._answered.keys() & last.keys() - set(absent)}
         load, most_ranked = Counter[int](), len(self._candidates) + _MOST_RANKED
-        for _ in range(_MOST_ADOPTED_MESHES):
+        most, reached = most_adopted_meshes(site) if absent else 0, dict[int, int]()
+        for _ in range(most):
+            if reached == serving:
+                break
             reached = dict(serving)
             for row in (each for each in absent if each not in serving):
                 if row not in self._candidates:
@@ -135,7 +148,7 @@ class Deputies:
                         continue
                     self._candidates[row] = _candidates(site, row)
                 able = [reached[each] for each in self._candidates[row] if each in reached]
-                if able := [each for each in able if load[each] < _MOST_ADOPTED_MESHES]:
+                if able := [each for each in able if load[each] < most]:
                     holder = self._deposits[row].deposit.gateway if row in self._deposits else None
                     serving[row] = holder if holder in able else able[0]
                     load[serving[row]] += 1

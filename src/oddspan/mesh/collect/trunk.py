@@ -167,9 +167,11 @@ class Call(NamedTuple):
 
 
 def standing_times(timetable: Timetable, span: int, stretch: int) -> TrunkPass:
+    """A deputy's trunk crosses several meshes, and gets more time, but only until the downlink. However long
+    it is, its nearer nodes then report within the round, and carry whatever comes later from beyond."""
     start = timetable.backups.stop
-    end = max(timetable.trunk_end, start + span)  # A deputy's trunk crosses several meshes.
-    return TrunkPass.between(start, end, span, stretch)
+    end = max(timetable.trunk_end, min(start + span, timetable.downlink))
+    return TrunkPass.between(start, end, min(span, EVEN * (end - start)), stretch)
 
 
 def lull(timetable: Timetable, start: int) -> range:

@@ -318,8 +318,12 @@ class Link:
         return not any(each.unacknowledged for each in messages)
 
     def next_chance(self, messages: Iterable[Outgoing]) -> tuple[int, Outgoing] | None:
-        """Those that share their slots take turns, or one for a dead neighbour would take them all."""
-        due = (chance for each in messages for chance in each.chances(self.now))
+        """Those that share their slots take turns, or one for a dead neighbour would take them all.
+
+        No slot beyond the round is a chance, as nothing can be sent in it.
+        """
+        end = self.timetable.round_slots
+        due = (chance for each in messages for chance in each.chances(self.now) if chance[0] < end)
         return min(due, key=lambda chance: (chance[0], chance[1].starts), default=None)
 
     def start(self, message: Outgoing, slot: int, for_time: bool = False) -> Steps[None]:

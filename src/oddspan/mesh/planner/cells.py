@@ -1,5 +1,6 @@
 """Slots for a forest. A parent's come before its own turn, and spare time is dealt out at random."""
 
+from bisect import bisect_right
 from math import ceil
 from typing import Final, NamedTuple
 
@@ -49,17 +50,25 @@ def _children(forest: Forest) -> dict[int, list[int]]:
 
 
 def seat(forest: Forest, rng: np.random.Generator) -> tuple[dict[int, tuple[Family, ...]], dict[int, Seat]]:
-    """Both by position. A sensor for which the round has no time gets no seat."""
-    graph, groups = forest.graph, dict[int, list[list[int]]]()
-    cells, width = [min(MOST_CELLS, ceil(size / CELL_VALUES)) for size in forest.size], [0] * graph.size
-    for parent, children in _children(forest).items():
-        own = groups[parent] = [
-            children[at : at + 2 * FAMILY_CELLS] for at in range(0, len(children), 2 * FAMILY_CELLS)
-        ]
-        width[parent] = len(own) + sum(cells[each] for each in children)
+    """Both by position. A parent seats as many children as it has time for. The others get no seat."""
+    graph, children, end = forest.graph, _children(forest), forest.graph.timetable.pause.start
+    cells = [min(MOST_CELLS, ceil(size / CELL_VALUES)) for size in forest.size]
+
+    def groups(own: list[int]) -> list[list[int]]:
+        return [own[at : at + 2 * FAMILY_CELLS] for at in range(0, len(own), 2 * FAMILY_CELLS)]
+
+    def width(own: list[int]) -> int:
+        return len(groups(own)) + sum(cells[each] for each in own)
+
+    found = windows(forest, [width(children.get(at, [])) for at in range(graph.size)], end, _TRIES, rng)
+    for parent in sorted(children.keys() - found.keys()):
+        above, own = forest.parent[parent], children[parent]
+        room = end if above < 0 else found[above].start if above in found else 0
+        del own[bisect_right(range(1, len(own) + 1), room, key=lambda count: width(own[:count])) :]
+        found[parent] = _Window(0, 1)
     families, seats = dict[int, tuple[Family, ...]](), {}
-    for parent, (start, tries) in windows(forest, width, graph.timetable.pause.start, _TRIES, rng).items():
-        for group in groups[parent]:
+    for parent, (start, tries) in found.items():
+        for group in groups(children[parent]):
             family, first = Family(start, sum(cells[each] for each in group), tries), 0
             for child in group:
                 seats[child], first = (
