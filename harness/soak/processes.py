@@ -81,10 +81,11 @@ class SimulatedHost(paced.PacedHost):
         tallies = SimpleNamespace(
             load=lambda placing: shelf.tallies.get(placing), save=partial(setattr, shelf, "tallies")
         )
+        (folder := Path(site.folder, f".{host_name(index)}")).mkdir(exist_ok=True)  # For its medians.
         with patch.multiple(
             paced, KeptRevisions=partial(_ShelvedRevisions, shelf), FileTallies=lambda _: tallies
         ):
-            super().__init__(cluster, site, index, Path())
+            super().__init__(cluster, site, index, folder)
         self._endpoint = network.attach(host_name(index), self._handlers())
         self._endpoint.stations = stations = cluster.station_names
         for peer in (*stations, *(host_name(each) for each in self._border.neighbours if each > index)):
