@@ -40,3 +40,8 @@ Sizing the cells by a sensor's most links would change every bridge with hubs, w
 ## How many meshes a deputy gets
 
 A trunk has time for about 150 hops before the downlink, and a mesh is crossed in at most twice the site's depth. That gives six meshes of 12 hops. A second bound of 18,000 sensors keeps full-size spans at three.
+
+## What the fault simulation now finds
+
+`--odd` draws hubs, files, rings and rows, with gateways that die together, ranges, and revisions while a host is cut off. Of the first 19 seeds that were played to their end, none gave a wrong verdict or a hang. Three do not end whole.
+In seed 5, a hub that hears only its gateway never gets its letter. In seeds 22 and 40, a part of the dead gateways' meshes is still out 150 rounds after the last fault, which is not traced. Girders are slow to play, as their gauges jam the fallback until the next schedule, which can take 70 minutes.

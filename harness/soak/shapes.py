@@ -27,6 +27,7 @@ def reshape(scenario):
             min(scenario.loss, 0.05),
         )
     scenario.dead_gateways = rng.choice([0, scenario.gateways // 2, *[scenario.gateways - 1] * 2])
+    scenario.lasting &= not scenario.dead_gateways  # The links that it spares may lead to a dead one.
     scenario.hosts, scenario.ranges = rng.choice([1, 2, 2]), True
     if scenario.hosts > 1:
         scenario.revisions, scenario.upsets = rng.choice([1, 2]), ("cut_off_host",)

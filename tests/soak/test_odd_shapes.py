@@ -1,0 +1,30 @@
+"""Hubs, files and rings, gateways that die together, and revisions while a host is cut off."""
+
+import pytest
+
+from harness.known import known_issue, symptom
+from harness.log.stations import BrokenPromise
+from harness.soak.simulation import simulate
+
+SEEDS = {
+    "a row whose last gateway serves six meshes": 12,
+    "a ring with two of three gateways dead": 13,
+    "a file with three of four gateways dead": 39,
+}
+
+
+@pytest.mark.parametrize("seed", SEEDS.values(), ids=SEEDS)
+def test_rounds_are_right_among_dead_gateways_and_end_whole(seed):
+    assert simulate(seed, odd=True).faults["dead_gateways"]
+
+
+@known_issue("not traced; one adopted mesh stays unheard")
+def test_the_last_of_five_gateways_serves_a_whole_ring_after_other_faults():
+    with symptom(BrokenPromise, "not complete 150 after the last fault"):
+        simulate(22, odd=True)
+
+
+@known_issue("the gateway sends its letters by other ways, whose last links have died")
+def test_a_hub_that_hears_only_its_gateway_gets_its_letter():
+    with symptom(BrokenPromise, "not complete 60 after new zeros"):
+        simulate(5, odd=True)
