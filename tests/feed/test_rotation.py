@@ -5,11 +5,14 @@ import gzip
 import lzma
 import os
 import shutil
+from unittest.mock import Mock
 
 import pytest
 
 from harness.feeds import append, readings
-from oddspan.feed import files
+from harness.processes import until
+from oddspan.feed import checksums, files
+from oddspan.feed.text import UNPACKERS
 
 
 def assert_all_judged(bench, logger, records):
@@ -124,6 +127,37 @@ def test_lines_that_were_rotated_away_twice_while_the_feed_was_down_are_found(be
     bench.restart()
     assert_all_judged(bench, logger, range(5))
     assert not bench.warning
+
+
+def test_files_that_are_compressed_at_once_are_not_unpacked_again_for_their_sums(begin, path, monkeypatch):
+    monkeypatch.setattr(checksums, "BYTES_PER_S", 1 << 10)
+    monkeypatch.setitem(UNPACKERS, ".gz", unpack := Mock(wraps=gzip.open))
+    bench, logger = begin(path.parent, at=150)
+    paths = [path.with_name(f"{each}.csv") for each in ("east", "north", "west")]
+    for number, each in enumerate(paths):
+        append(each, logger.header + logger.lines(range(50 * number, 50 * number + 50)))
+    bench.run()
+    for each in paths:
+        each.with_suffix(".csv.1.gz").write_bytes(gzip.compress(each.read_bytes()))
+        each.unlink()
+    bench.run()
+    until(lambda: bench.run() or not bench.feed._files._sums)
+    assert unpack.call_count == 2 * len(paths)  # To find its cursor, and to read on.
+    assert_all_judged(bench, logger, range(150))
+
+
+@pytest.mark.parametrize("name", ["pier.csv.gz", "pier.csv.1.gz"])
+def test_a_change_amid_a_compressed_file_is_read(begin, path, name):
+    def export(name, filler):
+        cells = "".join(f"{logger.stamp(n)},{filler if n == 100 else 600.1}\n" for n in range(200))
+        path.with_name(".draft").write_bytes(gzip.compress(f"time,H1\n{cells}".encode()))
+        path.with_name(".draft").rename(path.with_name(name))
+
+    bench, logger = begin(path.parent, at=200, more="[readings]\nmissing = [-9999]")
+    export("pier.csv.gz", -9999)
+    bench.run(20)
+    export(name, 901.0)
+    assert [readings(each) for each in bench.run(20) if each.tick == 100] == [[901]]
 
 
 def test_lines_are_found_in_a_copy_though_the_new_file_begins_as_the_old_one_did(begin, path):

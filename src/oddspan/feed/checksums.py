@@ -10,7 +10,7 @@ from typing import IO, Final, NamedTuple
 from oddspan.feed.text import crc_of
 
 BYTES_PER_S: Final = 1 << 22
-"""For all files together, and the most at once. A change in a file of 100 MB shows within a minute."""
+"""For all plain files together, and the most at once. A change in a file of 100 MB shows within a minute."""
 
 
 class Sum(NamedTuple):
@@ -29,8 +29,9 @@ class Summer:
         self._room = min(self._room + int((self._summed_s - before_s) * BYTES_PER_S), BYTES_PER_S)
         return self._room > BYTES_PER_S // 64
 
-    def further(self, file: IO[bytes], own: Sum, stop: int) -> Sum:
-        """Towards that offset."""
-        stop = min(stop, own.offset + self._room)
-        self._room -= stop - own.offset
+    def further(self, file: IO[bytes], own: Sum, stop: int, at_once: bool) -> Sum:
+        """Towards that offset. A compressed file goes `at_once`, as each step would unpack all of it."""
+        share = min(stop - own.offset, self._room)
+        self._room -= share
+        stop = stop if at_once else own.offset + share
         return Sum(own.version, stop, crc_of(file, own.offset, stop, own.crc))

@@ -42,6 +42,7 @@ from oddspan.feed.text import (
     crc_of,
     first_byte,
     first_of_a_table,
+    is_packed,
     lines_of,
     mark_of,
     printable,
@@ -107,14 +108,17 @@ class FileSources:
         with self._spool.transaction():
             files, troubles = self._changed(), self._listing.troubles
             looked_s = time.monotonic() - began_s
+            is_rewound = False
             for key, listed in files.items():
                 try:
                     room -= self._follow(key, listed, room) if room > 0 else 0
+                    if room > 0 and key in self._sums and is_packed(key[1]):  # While it lies unpacked.
+                        is_rewound |= self._sum(key, self._sums.pop(key))
                 except FileNotFoundError:
                     pass
                 except OSError as error:
                     troubles.append(f"cannot read {key[1]}: {error.strerror}")
-            is_rewound = self._sum_files()
+            is_rewound |= self._sum_files()
         self._unfinished = {key: each for key, each in files.items() if not self._is_done(key, each.stat)}
         more = f" (and {len(troubles) - 1:,} more)" * (len(troubles) > 1)
         self._notices.state(self, printable(troubles[-1]) + more if troubles else None)
@@ -359,7 +363,8 @@ class FileSources:
         """Returns whether lines that it has read have changed."""
         cursor = self._cursors[key]
         with self._opener.open(Path(key[1])) as file:
-            own = self._summer.further(file, own or Sum(cursor.version, cursor.first), cursor.offset)
+            own = own or Sum(cursor.version, cursor.first)
+            own = self._summer.further(file, own, cursor.offset, at_once=is_packed(key[1]))
             if cursor.mark_in(file) != cursor.mark:  # It was rotated just now.
                 return False
             if own.offset < cursor.offset:

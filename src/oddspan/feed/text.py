@@ -39,6 +39,10 @@ def printable(path: str) -> str:
     return os.fsencode(path).decode(errors="replace")
 
 
+def is_packed(path: str | Path) -> bool:
+    return Path(path).suffix in UNPACKERS
+
+
 def version_of(stat: os.stat_result) -> tuple[int, ...]:
     return stat.st_ino, stat.st_size, stat.st_mtime_ns, stat.st_ctime_ns
 
@@ -71,7 +75,7 @@ class Opener:
 
     @contextmanager
     def open(self, path: Path) -> Iterator[IO[bytes]]:
-        if path.suffix not in UNPACKERS:
+        if not is_packed(path):
             with path.open("rb") as file:
                 yield file
             return
