@@ -4,6 +4,7 @@ import asyncio
 import random
 import threading
 from functools import partial
+from itertools import count
 
 import numpy as np
 import pytest
@@ -253,3 +254,40 @@ def test_one_side_waits_for_no_more_than_a_few_of_the_others_slow_verdicts(tmp_p
     log.save(verdict(site, False, 0, OVERLOAD))
     assert told(fallback_of(backend := FakeBackend(log), LogLength(0, 0)), backend)
     assert slow_rules.index(0) <= 2
+
+
+@pytest.mark.parametrize("lane", ["rounds", "fed rounds", "late verdicts"])
+@pytest.mark.parametrize("blip", [400, np.nan], ids=["outlier", "no reading"])
+@pytest.mark.parametrize("is_unread", [False, True])
+def test_blips_on_either_side_of_what_it_passes_over_do_not_add_up(
+    tmp_path, slow_rules, monkeypatch, lane, blip, is_unread
+):
+    """No batch has enough of them for an alarm. Then some damage lasts."""
+
+    def play(values):
+        for value in values:
+            made = verdict(site, lane != "rounds", next(ticks), [value, *SOUND[1:]], (), lane == "fed rounds")
+            (log.save if lane == "rounds" else log.save_late)(made)
+        return told(fallback, backend)
+
+    log, ticks = Log(site := two_sided(tmp_path)), count()
+    if lane == "late verdicts":
+        log.save_late(verdict(site, True, 1000, SOUND))
+    fallback = fallback_of(backend := FakeBackend(log), LogLength(0, 0))
+    if is_unread:
+        monkeypatch.setattr(falling_back, "_READ_BYTES", 1)
+    assert not play([600])
+    for _ in range(12):
+        assert not play([*[600] * 20, blip, *[600 if blip > 0 else blip] * 3, blip, blip])
+    monkeypatch.setattr(falling_back, "_READ_BYTES", 1 << 20)
+    assert [each.kind for each in play([*[600] * 20, *[300] * 6])] == ["outlier"]
+
+
+def test_lasting_damage_pages_though_rounds_keep_coming_faster_than_they_are_judged(tmp_path, slow_rules):
+    log, ticks = Log(site := two_sided(tmp_path)), count()
+    fallback = fallback_of(backend := FakeBackend(log), LogLength(0, 0))
+    for _ in range(6):
+        for _ in range(10):
+            log.save_late(verdict(site, True, next(ticks), [400, *SOUND[1:]]))
+        asyncio.run(fallback.advance(backend.status(), False, False))
+    assert [each.change.kind for each in fallback.raised] == ["outlier"]

@@ -431,6 +431,13 @@ class Courses(Struct, omit_defaults=True):
             course.fallen, course.shown, course.marks = [], [], []
             course.last_mark, course.count, course.is_stale = None, 0, True
 
+    def break_counts(self, stop: int) -> None:
+        """No listing before that instant counts towards further news."""
+        for course in self.of.values():
+            if early := [each for each in course.listings if each.instant < stop and not each.is_mark]:
+                course.forget(early)
+                course.count, course.is_stale = 0, True
+
     def settle(self) -> None:
         """For new delays, which must make no news of listings that had come to rest."""
         for course in self.of.values():

@@ -195,6 +195,14 @@ class Tracker(Struct, omit_defaults=True):
             if kind in self.tracks:
                 self.tracks[kind].untell(back)
 
+    def break_counts(self, spared: int) -> None:
+        """Verdicts were passed over, and may have been sound. Only so many last instants go on counting."""
+        limits, stop = self.limits, self._newest + 1 - spared
+        for tracks in (*self.tracks.values(), *limits.tracks.values(), limits.swings):
+            tracks.break_counts(stop)
+        for courses in (self.outliers.courses, limits.growth.courses):
+            courses.break_counts(stop)
+
     def adopt(self, alarm: StoredAlarm, site: Site) -> None:
         """Follows an active alarm that it has not raised itself. Sensors that have another keep that."""
         name, newest = alarm.origin.alarm, self.chronology.newest

@@ -240,6 +240,16 @@ class Tracks(Struct, omit_defaults=True):
         for start, stop, track in take_out(self.awake, sensors):
             put_in(self.awake, [(start, stop, track.untold())])
 
+    def break_counts(self, stop: int) -> None:
+        """No presence before that instant counts towards a further spell."""
+
+        def rest_of(track: SensorTrack) -> SensorTrack | None:
+            runs = ((a if v == ABSENT or v & _TOLD else max(a, stop), b, v) for a, b, v in track.runs)
+            kept = tuple(run for run in runs if run[0] < run[1])
+            return SensorTrack(kept, track.pace) if kept else None
+
+        self.awake = joined((a, b, rest_of(track)) for a, b, track in self.awake)
+
     def drop(self, sensors: Ranges) -> None:
         take_out(self.awake, sensors)
         take_out(self.resting, sensors)

@@ -4,11 +4,12 @@ A fresh panel judges the verdicts that come after the last one whose alarms were
 before that, so as not to page what was in alarm already. It knows no shelves or works, and errs towards
 telling. The newest verdicts go first: what takes longer than a slice is left to the index. Only if the index
 is stuck are those verdicts judged here too, as late ones, when nothing newer waits.
+What it passes over may be sound, so no count goes on across that.
 """
 
 import asyncio
 import time
-from collections import defaultdict, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Hashable, Sequence
 from concurrent.futures import Future
 from contextlib import suppress
@@ -114,6 +115,8 @@ class FallbackAlarms:
         self._read = LogLength(0, 0)
         self._waiting = deque[_SavedVerdict]()
         self._last_lane: tuple[bool, bool] | None = None
+        self._uncut = Counter[tuple[bool, bool]]()
+        """By lane, how many more rounds it judges in a row. Otherwise no count might ever be completed."""
         self._left = deque[tuple[bool, int]](maxlen=_LEFT_OVER)
         """The records that it has passed over: whether each is a round, and its number."""
         self._recounts: int | None = None
@@ -150,7 +153,7 @@ class FallbackAlarms:
         own, self._waiting = Forecast.fresh(self._backend, first, []), deque(known)
         delays = self._backend.site.alarms
         self._judge(own, forecast.SLICE_S)
-        self._keep_newest(max(2 * delays.on_rounds, delays.unreached_rounds))
+        self._keep_newest(own, max(2 * delays.on_rounds, delays.unreached_rounds))
         self._judge(own, float("inf"))
         self._left.clear()
         own.take_as_known()
@@ -169,16 +172,16 @@ class FallbackAlarms:
 
     def _take_saved(self, own: Forecast, end: LogLength, is_stuck: bool) -> bool:
         is_overrun = bool(self._waiting)
-        self._waiting += self._verdicts(self._read, end)
+        self._waiting += self._verdicts(self._read, end, own)
         self._read = LogLength(*map(max, self._read, end))
         if is_overrun:
-            self._keep_newest(2 * self._backend.site.alarms.on_rounds)
+            self._keep_newest(own, 2 * self._backend.site.alarms.on_rounds)
         self._judge(own, forecast.SLICE_S)
         if is_stuck and not self._waiting:
             self._judge_left_over(own)
         return bool(self._waiting or (is_stuck and self._left))
 
-    def _verdicts(self, start: LogLength, end: LogLength) -> list[_SavedVerdict]:
+    def _verdicts(self, start: LogLength, end: LogLength, own: Forecast | None = None) -> list[_SavedVerdict]:
         """The last ones of that stretch, in order."""
         rounds = self._reader.last(self._backend.rounds, range(start.rounds, end.rounds))
         notes = self._reader.last(self._backend.notes, range(start.notes, end.notes))
@@ -187,23 +190,34 @@ class FallbackAlarms:
                 self._reader.read(self._backend.history)  # It then knows their revisions.
         self._left += ((True, each) for each in range(start.rounds, end.rounds - len(rounds))[-_LEFT_OVER:])
         self._left += ((False, each) for each in range(start.notes, end.notes - len(notes))[-_LEFT_OVER:])
+        if own and len(rounds) < end.rounds - start.rounds:
+            own.break_counts(fed=False, are_rounds=True)
+        if own and len(notes) < end.notes - start.notes:
+            own.break_counts(fed=False, are_rounds=False)
+            own.break_counts(fed=True, are_rounds=True)
         return sorted(filter(None, (*map(_SavedVerdict.of, rounds), *map(_SavedVerdict.of, notes))))
 
     def _judge(self, own: Forecast, most_s: float) -> None:
         until_s = time.monotonic() + most_s
         while self._waiting and time.monotonic() < until_s:
-            self._last_lane = self._waiting[0].lane
+            self._last_lane = lane = self._waiting[0].lane
+            self._uncut[lane] -= 1
             _take(own, self._waiting.popleft())
 
-    def _keep_newest(self, count: int) -> None:
-        """So many of each lane, as lasting damage shows in those. The lanes then take turns."""
+    def _keep_newest(self, own: Forecast, count: int) -> None:
+        """So many of each lane, as lasting damage shows in those alone. The lanes then take turns."""
         lanes = defaultdict[tuple[bool, bool], list[_SavedVerdict]](list)
         for each in sorted(self._waiting, key=lambda each: each.age):
             lanes[each.lane].append(each)
-        kept = (each for lane in lanes.values() for each in enumerate(lane[-count:]))
+        for lane, verdicts in lanes.items():
+            if len(verdicts) > count and self._uncut[lane] <= 0:
+                self._left += ((each.is_round, each.number) for each in verdicts[:-count])
+                del verdicts[:-count]
+                own.break_counts(*lane)
+                self._uncut[lane] = self._backend.site.alarms.on_rounds if lane[1] else 0
+        kept = (each for verdicts in lanes.values() for each in enumerate(verdicts))
         turns = sorted((place, each.lane == self._last_lane, each) for place, each in kept)
         self._waiting = deque(each for *_, each in turns)
-        self._left += ((each.is_round, each.number) for lane in lanes.values() for each in lane[:-count])
 
     def _judge_left_over(self, own: Forecast) -> None:
         until_s = time.monotonic() + forecast.SLICE_S

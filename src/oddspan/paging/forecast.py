@@ -127,6 +127,12 @@ class Forecast:
         """The index will judge those before it, so they do not count as missed."""
         self._judged_rounds = round
 
+    def break_counts(self, fed: bool, are_rounds: bool) -> None:
+        """Verdicts of that side were passed over. If those were late ones, its last rounds still add up."""
+        if tracker := self._panel.fed if fed else self._panel.tracker:
+            delays = self._backend.site.alarms
+            tracker.break_counts(0 if are_rounds else max(2 * delays.on_rounds, delays.unreached_rounds))
+
     def take_as_known(self) -> None:
         """What it has raised so far is old, and an operator may have acknowledged or reset it."""
         self.raised.clear()
