@@ -180,6 +180,13 @@ def test_sensors_are_back_though_most_witnesses_had_failed_with_them(tmp_path):
     assert fed_backs(tmp_path, steps) == ["back"] * 33
 
 
+@pytest.mark.parametrize("readings", [1, 4])
+def test_a_mended_sensor_that_has_just_failed_anew_with_others_is_not_back(tmp_path, readings):
+    steps = np.full((40, 40), 600.0)
+    steps[10:15, 0] = steps[-readings:, :4] = 600 + 12 * D
+    assert fed_backs(tmp_path, steps) == ["not back"]
+
+
 def test_heat_that_undoes_the_fall_of_most_of_a_channel_brings_no_sensor_back(tmp_path):
     steps = np.full((110, 40), 600.0) + np.clip(np.arange(110) - 30, 0, 3 * D)[:, None]
     steps[5:, 0] -= 3 * D

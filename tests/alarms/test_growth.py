@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from harness.hangers import acknowledge_all
+from harness.known import known_issue, symptom
 from harness.sites import with_cells
 from harness.web.fake import Log, decide
 from harness.web.helpers import small_site
@@ -177,3 +178,15 @@ def test_a_revision_under_a_passing_load_does_not_page_unchanged_damage(tmp_path
 
 def test_a_revision_that_leaves_distances_alone_hides_no_growth_in_its_first_round(tmp_path):
     assert revised_amid(tmp_path, "delay", [45_000] * 9) == 2
+
+
+@known_issue(
+    "a certain listing is sure to be an outlier's, but missing peers can still lengthen its distance"
+)
+def test_an_outlier_that_has_not_moved_does_not_page_again_when_its_peers_give_no_reading(tmp_path):
+    site, panel, events = small_site(tmp_path), Panel(), []
+    for tick in range(12):
+        distance, silent = (2000, []) if tick < 4 else (40_000, [(6, 14)])
+        events += panel.take_round(decide(site, tick, {4: (24_000, distance)}, no_reading=silent), site)
+    with symptom():
+        assert len(values(events)) == 1

@@ -177,6 +177,39 @@ def test_a_new_gauge_is_judged_by_its_own_past_though_its_revision_is_late_or_mi
     assert checks.found == {0: 106}
 
 
+def test_a_sound_gauge_in_place_of_one_that_read_too_high_does_not_drift(checks):
+    months = sound_months(0, SENSORS, 80)
+    months.values[6 * 60 :, 0] -= 50
+    checks.live(months, range(60))
+    checks.edit(sensors=with_cells("zero", S0="-20"))
+    checks.live(months, range(60, 80))
+    assert checks.found == {}
+
+
+@known_issue("a new gauge is told by a step within three days with medians after its revision")
+def test_a_new_gauge_does_not_drift_though_it_is_fitted_days_after_its_revision(checks):
+    months = sound_months(0, SENSORS, 80)
+    months.values[6 * 63 :, 0] -= 30
+    checks.live(months, range(60))
+    checks.edit(sensors=with_cells("zero", S0="-30"))
+    checks.live(months, range(60, 80))
+    with symptom():
+        assert checks.found == {}
+
+
+@pytest.mark.parametrize(("drift", "grows", "rises"), [(25, 45, True), (4, 0, False)])
+def test_a_doubling_goes_by_the_distance_that_paged_whatever_drift_has_become(checks, drift, grows, rises):
+    months = sound_months(0, SENSORS, 80)
+    months.values[6 * 50 :, 0] += 15
+    months.values[6 * 65 :, 0] += grows
+    checks.live(months, range(60))
+    paged = StoredDrift(0, 0, FIRST_DAY + checks.found.pop(0), 15, 0, 8, None, 0)
+    checks.resets.append(DriftEnd([(0, 1)], None, (paged.day + 1) * DAY_MS, [paged]))
+    checks.edit(toml={"drift = 8": f"drift = {drift}"})
+    checks.live(months, range(60, 80))
+    assert (0 in checks.found) == rises
+
+
 @pytest.mark.parametrize("seed", [0, 3], ids=["as it warms", "as it cools"])
 @pytest.mark.parametrize("dies", [10, 40], ids=["early", "with a line of its own"])
 def test_a_gauge_whose_thermometer_dies_goes_by_its_channels(checks, seed, dies):

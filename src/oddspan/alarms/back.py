@@ -8,7 +8,8 @@ hides the damage. So only the sensor's own values count, beside those of its cha
 2. *d* is the lower of its thresholds at the rise and now. After a flood it is today's, but the tolerance for
    a move widens only as far as the witnesses' noise demands.
 3. It is not back if it paged at a distance of d, and its value has not changed since by d more than the
-   witnesses' have. Nor is it if its move passes the tolerance, unless heat or a poor baseline may explain it.
+   witnesses' have. Nor is it if its move passes the tolerance, unless heat or a poor baseline may explain it,
+   or if its very last value lies a threshold from the others.
 4. It is back if its move is within the tolerance, and it has a baseline, or rose by a leap and heat cannot
    hide a move of d.
 5. A limit alarm is back, unless a revision may be what has brought its sensors within the limits.
@@ -53,6 +54,8 @@ class _Present(NamedTuple):
     level: float | None
     """Less the shift. These two are None unless they can be compared with those of its rise."""
     heat: float = 0
+    stray: float = 0
+    """How far its very last value lies from these, beside the witnesses."""
 
     @classmethod
     def of(cls, evidence: Evidence, latest: Sample) -> "_Present":
@@ -62,11 +65,13 @@ class _Present(NamedTuple):
         heard = [(own, each.centre) for own, each in recent if each and each.centre is not None]
         centre = median([each for _, each in heard] or [value])
         offset = median([own - each for own, each in heard] or [value])
+        last, weather = recent[-1]
+        stray = last - weather.centre - offset if weather and weather.centre is not None else last - value
         if level is None or not evidence.is_witnessed:
-            return cls(value, centre, offset, None, None)
+            return cls(value, centre, offset, None, None, stray=stray)
         weathers = [each for _, each in recent if each]
         shift, heat = median(each.shift for each in weathers), median(each.heat for each in weathers)
-        return cls(value, centre, offset, shift, level, heat)
+        return cls(value, centre, offset, shift, level, heat, stray)
 
 
 class _Move(NamedTuple):
@@ -135,6 +140,8 @@ def of_outlier(values: AlarmValues, evidence: Evidence, before: Sample | None) -
     if abs(found.size) >= tolerance + found.slack:
         reason = _REBASED.reason if is_rezeroed else _MOVED if found.is_since_rise else _NOT_BACK.reason
         return BackAnswer("not back", reason, found.size)
+    if abs(now.stray) >= today:  # A median is slow to show that it has failed anew.
+        return _NOT_BACK._replace(move=found.size + now.stray)
     page = trace.page
     if page and page.distance >= d and abs(now.value - page.value) - _carried(values, trace, now) < d:
         return BackAnswer("not back", _STILL_APART, found.size)

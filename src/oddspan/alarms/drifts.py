@@ -29,9 +29,13 @@ class StoredDrift(NamedTuple):
     per_kelvin: float
 
     @property
+    def distance(self) -> float:
+        return abs(self.value - self.expected)
+
+    @property
     def excess(self) -> float:
         """In multiples of `drift`."""
-        return abs(self.value - self.expected) / (self.allowed or 1)
+        return self.distance / (self.allowed or 1)
 
 
 class DriftCheck(Struct, frozen=True, array_like=True, omit_defaults=True, tag=60):
@@ -48,6 +52,10 @@ class DriftCheck(Struct, frozen=True, array_like=True, omit_defaults=True, tag=6
 
 
 def doubled(shown: Sequence[StoredDrift]) -> tuple[dict[int, float], float]:
-    """The `excess` beyond which an alarm's sensors raise it again: by sensor, and for those not `shown`."""
-    bars = {each.sensor: 2 * each.excess for each in shown}
-    return bars, min(bars.values(), default=2.0)
+    """The `distance` beyond which an alarm's sensors raise it again, whatever `drift` has become since.
+
+    Those that are not `shown` lay no further out than the last that is. Theirs is an `excess`, as their
+    units may differ.
+    """
+    bars = {each.sensor: 2 * each.distance for each in shown}
+    return bars, 2 * min((each.excess for each in shown), default=1.0)

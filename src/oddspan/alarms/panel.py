@@ -261,7 +261,8 @@ class Panel(Struct, omit_defaults=True):
 
     def _raise_doubled(self, alarm: StoredAlarm, drifts: list[StoredDrift], note: int) -> list[StoredEvent]:
         bars, other_bar = doubled(alarm.drifts)
-        if not (grown := [each for each in drifts if each.excess >= bars.get(each.sensor, other_bar)]):
+        grown = [each for each in drifts if each.distance >= bars.get(each.sensor, other_bar * each.allowed)]
+        if not grown:
             return []
         latest = {each.sensor: each for each in (*alarm.drifts, *grown)}
         shown = sorted(latest.values(), key=lambda each: -each.excess)[:SHOWN_DRIFTS]

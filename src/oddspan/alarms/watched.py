@@ -57,7 +57,7 @@ def wanted(site: Site, tracker: Tracker, pins: Iterable[int]) -> Wanted:
     witnesses = witnesses_for(site, tracker)
     needed = first(pinned, [*witnesses, *overdue][:turn], worst, around(worst), overdue, unlisted)
     sensors = first(needed, around(pinned), alarmed, tracker.limits.crowded_out(), around(alarmed))
-    pressing = {*pinned, *witnesses, *overdue, *worst, *around(worst), *around(pinned)}.intersection(sensors)
+    pressing = {*pinned, *overdue, *worst, *around(worst), *around(pinned)}.intersection(sensors)
     return Wanted(sensors, frozenset(pressing), frozenset(pinned))
 
 

@@ -57,7 +57,8 @@ class _Alarmed(NamedTuple):
     last_days: Sensors
     """It takes no later day's line."""
     bars: Floats
-    """The multiple of `drift` that it must pass."""
+    distances: Floats
+    """It must pass both: that multiple of `drift`, and this in its unit."""
 
 
 def due_days(store: ArchiveStore, site: Site, now_ms: int) -> range | None:
@@ -140,7 +141,8 @@ class DriftRule:
             own = self._pasts.judged(gauges, span, weeks, last, site)
             allowed, away = allowed_drifts(sensors, own.levels, site), own.values - own.expected
             with np.errstate(invalid="ignore"):
-                runs, judged = _runs(np.sign(away) * (np.abs(away) > allowed * alarmed.bars[sensors]))
+                bars = np.maximum(allowed * alarmed.bars[sensors], alarmed.distances[sensors])
+                runs, judged = _runs(np.sign(away) * (np.abs(away) > bars))
             runs[judged < judged[lookback - 1]] = 0
             complete = runs >= _drift_days(sensors, site)
             for column in np.flatnonzero(complete.any(0)).tolist():
@@ -178,7 +180,7 @@ def _runs(sides: Floats) -> tuple[Sensors, Sensors]:
 
 
 def _alarmed(site: Site, ends: Sequence[DriftEnd]) -> _Alarmed:
-    found = _Alarmed(np.full(site.sensors, -(2**31)), np.full(site.sensors, 2**31), np.ones(site.sensors))
+    found = _Alarmed(*(np.full(site.sensors, each) for each in (-(2**31), 2**31, 1.0, 0.0)))
     for sensors, time_ms, rose_ms, drifts in ends:
         bars, other_bar = doubled(drifts)
         for own in (slice(*span) for span in sensors):
@@ -187,5 +189,5 @@ def _alarmed(site: Site, ends: Sequence[DriftEnd]) -> _Alarmed:
             else:
                 found.first_days[own] = found.first_days[own].clip(time_ms // DAY_MS + 1)
         if time_ms is None:
-            found.bars[[*bars]] = [*bars.values()]
+            found.bars[[*bars]], found.distances[[*bars]] = 1, [*bars.values()]
     return found

@@ -74,7 +74,7 @@ def allowed_drifts(sensors: Sensors, levels: Floats, site: Site) -> Floats:
 
 
 def _steps(days: pl.DataFrame, sensors: Sensors, new: Site, site: Site) -> _Steps:
-    """A sensor has stepped if its baseline moved by over half of `drift`, and its values by about as much."""
+    """A sensor has stepped if its baseline moved by over half of `drift`, and its values by half as much."""
     assert new.previous
     is_after = pl.col("revision") >= new.revision
     before = _table(days.filter(~is_after).reverse(), sensors, _DAYS_BEFORE)
@@ -90,7 +90,7 @@ def _steps(days: pl.DataFrame, sensors: Sensors, new: Site, site: Site) -> _Step
         own = revisions == then.revision
         shift[own] += _baselines(then, sensors[own], warmth[own])
     is_large = 2 * np.abs(shift) > allowed_drifts(sensors, line.level, site)
-    has_stepped = is_large & (2 * np.abs(step - shift) < np.abs(shift))
+    has_stepped = is_large & (2 * step * np.sign(shift) > np.abs(shift))  # The old one may have been faulty.
     return _Steps(has_stepped, np.where(np.isnan(values[-1]), _UNSETTLED, last_days))
 
 
