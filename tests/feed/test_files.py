@@ -278,3 +278,18 @@ def test_a_copy_that_was_changed_between_its_ends_is_read_beside_its_original(be
         bench.feed.gather(bench.now_s, at_once=True)
     assert not bench.feed.gather(bench.now_s, at_once=True)
     assert [*map(readings, bench.run(20))] == [[901]]
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_the_cut_line_of_a_whole_file_s_broken_upload_is_held(begin, path, monkeypatch, is_deleted):
+    monkeypatch.setattr(files, "SETTLED_S", 1000)
+    bench, logger = begin(at=2, more=f"[sources.pier]\npaths = '{path}'\nwhole_files = true")
+    path.write_text(f"time,H1\n{logger.stamp(0)},600\n{logger.stamp(1)},60")
+    bench.run()
+    path.unlink() if is_deleted else path.write_text("")
+    bench.run(20)
+    bench.restart()
+    bench.run(20)
+    assert [*map(readings, bench.verdicts())] == [[600]] and "broken upload" in bench.warning
+    bench.release("broken upload")
+    assert [*map(readings, bench.run(20))] == [[60]]

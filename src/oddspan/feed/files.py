@@ -66,6 +66,7 @@ class _Unended(NamedTuple):
     since_s: float
     """Since when its file has had that version."""
     piece: Piece
+    """As it is spooled if its file goes away first. It lacks `unended`, as it will not come again."""
     size: int
     mark: bytes
     """These two are of its file, with that line."""
@@ -329,13 +330,13 @@ class FileSources:
             self._spool.add(own_piece._replace(row=row, body=text.body(lines)))
         waiting = self._unended.pop(key, None)
         if unended and unended.strip("\0\x1a\r\n "):
-            last = own_piece._replace(body=text.body(unended), unended=cursor.row)
+            last = own_piece._replace(body=text.body(unended))
             is_resting = waiting and waiting.version == version_of(stat)
             since_s = waiting.since_s if waiting and is_resting else time.monotonic()
             if time.monotonic() - since_s < SETTLED_S:
                 self._unended[key] = _Unended(version_of(stat), since_s, last, size, whole_mark)
             else:
-                self._spool.add(last)
+                self._spool.add(last._replace(unended=last.row))
         if unended is not None and key not in self._unended:
             cursor.done = version_of(stat)
         self._keep(key, cursor)

@@ -67,6 +67,10 @@ _UNENDED: Final = (
     "the last line has no line end, and may have been cut;"
     " if this source's files arrive whole, declare it with whole_files = true"
 )
+_ABORTED: Final = (
+    "the last line has no line end, and its file went away at once, as a broken upload does;"
+    " if it is whole, release it with `oddspan held`"
+)
 _ORPHANED: Final = "this came for [sources.{}], which the site no longer has; declare that again to read it"
 _WAITS: Final = "this time is near the end of summer time, and waits for earlier lines that are read again"
 
@@ -225,6 +229,8 @@ class PieceReader:
             row = piece.row + len(lines) - 1  # 0.4.1 kept some lines above an unended one, which were read.
             if not (part.declared and part.declared.whole_files):
                 return part.add(row, Fault(_UNENDED))
+            if not (piece.unended or piece.released):
+                return part.add(row, Fault(_ABORTED))
             return self._table(part, row, [f"{lines[-1]}\n"], is_open=True)
         self._table(part, piece.row, lines)
 

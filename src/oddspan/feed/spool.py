@@ -62,7 +62,7 @@ class Piece(NamedTuple):
     uptime_us: int = 0
     """When it came, by the clock that nobody can set."""
     unended: int = 0
-    """The row of its last line, if that came without its end."""
+    """The row of its last line, if that lacked its end in a file that had come to rest."""
     released: bool = False
     """An operator has said that it is true, though it may look like the repeat of a held record."""
     claim: str = ""
