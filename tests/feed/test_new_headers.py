@@ -46,3 +46,9 @@ def test_a_new_header_is_taken_for_no_cut_one_and_no_remark(begin, path, rotatio
 def test_a_number_in_only_fits_however_it_is_spelt(begin, path, cell, wanted):
     texts = "time,H1,flag\n{0},601,0\n", f"{{1}},611,{cell}\n"
     assert read(begin, path, "only = {flag = 0}", *texts) == wanted
+
+
+@pytest.mark.parametrize("remark", ["RESTART,watchdog,ok", "RESTART,H2,ok"])
+def test_a_remark_is_no_header_though_the_last_column_is_blank(begin, path, remark):
+    texts = "time,H1,H2,note\n{0},601,602,\n", f"{remark}\n{{1}},611,612,\n"
+    assert read(begin, path, 'ignore = ["note"]', *texts) == {"H1": 611, "H2": 612}

@@ -155,11 +155,30 @@ class Heads:
         for index, line in enumerate(opening):
             if _A_TITLE.match(line):
                 return True
-            if self.is_header(before, line) and not _is_overrun(before, line, opening[index + 1 :]):
+            if self.is_header(before, line) and not self._is_overrun(before, line, opening[index + 1 :]):
                 return True
             if len(cells := before.cells(line)) >= width and before.is_dated(cells):
                 break
         return False
+
+    def _is_overrun(self, head: Head, line: str, below: list[str]) -> bool:
+        """Whether a line that looks like a header is a remark, a title or a cut one, amid its records.
+
+        Those may end in a comma, so their last empty cells do not count against a line that has names.
+        """
+        own, headings = [cell.strip() for cell in head.cells(line)], head.layout.headings
+        cells = head.cells(next(filter(A_STAMP.search, below), ""))
+        filled = max((n for n, cell in enumerate(cells, 1) if cell.strip()), default=0)
+        has_moved = any(x and x != old and x in headings for x, old in zip(own[:-1], headings, strict=False))
+        least = 0 if has_moved else filled
+        is_narrower = len(own) < (least if self._has_names(own, headings) else head.layout.width)
+        return is_narrower and filled <= head.layout.width <= len(cells) and head.is_dated(cells)
+
+    def _has_names(self, cells: list[str], headings: Sequence[str]) -> bool:
+        """Whether two of them are such headings, or name a role or a sensor."""
+        known = {*headings, *(x for x in cells if role(x) in ("sensor", "value"))} - {""}
+        known |= _clocks_among(cells)
+        return sum(x in known or sensor_and_unit(x, self._roster.index)[0] is not None for x in {*cells}) > 1
 
     def is_header(self, head: Head | None, line: str) -> bool:
         """Of a line that is no record. A remark has words with spaces, where a header has names."""
@@ -170,11 +189,10 @@ class Heads:
             return False
         index, own = self._roster.index, head.layout.headings if head else []
         clocks = {*filter(None, (own[n] for n in head.layout.clock))} if head else set()
-        clocks |= {x for x in cells if role(x) in ("time", "date") and not A_STAMP.search(x)}
+        clocks |= _clocks_among(cells)
         if A_STAMP.search(line) and not any(each in line for each in clocks):
             return False
-        known = {*own, *clocks, *(x for x in cells if role(x) in ("sensor", "value"))} - {""}
-        if sum(x in known or sensor_and_unit(x, index)[0] is not None for x in {*cells}) > 1:
+        if self._has_names(cells, own):
             return True
         word = "".join(cells[head.layout.clock[0] :][:1]) if head else ""
         if not (head and word) or head.is_ignored(line) or " " in word.partition(" (")[0]:
@@ -245,13 +263,8 @@ def _hidden(head: Head, top: int, is_alone: bool) -> Iterator[tuple[int, str]]:
                 yield index, "this line lies above the header; if it is no record, set header_row"
 
 
-def _is_overrun(head: Head, line: str, below: list[str]) -> bool:
-    """Whether a line that looks like a header is a remark, a title or a cut one, amid that head's records."""
-    own, headings = [cell.strip() for cell in head.cells(line)], head.layout.headings
-    cells = head.cells(next(filter(A_STAMP.search, below), ""))
-    filled = max((n for n, cell in enumerate(cells, 1) if cell.strip()), default=0)
-    has_moved = any(x and x != old and x in headings for x, old in zip(own[:-1], headings, strict=False))
-    return len(own) < filled <= head.layout.width <= len(cells) and head.is_dated(cells) and not has_moved
+def _clocks_among(cells: list[str]) -> set[str]:
+    return {x for x in cells if role(x) in ("time", "date") and not A_STAMP.search(x)}
 
 
 def _first_line(head: Head, opening: list[str]) -> str:
