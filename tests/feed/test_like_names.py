@@ -7,6 +7,7 @@ import shutil
 import pytest
 
 from harness.feeds import append, readings, wired_site
+from harness.known import known_issue, symptom
 from harness.made_servers import chirpstack, things_stack
 from oddspan.feed.held import by_cause
 from oddspan.log.values import values_of
@@ -155,3 +156,48 @@ def test_a_logger_that_shows_only_a_copy_at_first_shares_no_head_with_a_namesake
     write(bench, path.parent / "north/strain.csv", f"{NORTH}{logger.stamp(0)},601,600\n")
     write(bench, path.parent / "south/strain.csv", f"{logger.stamp(1)},615,600\n")
     assert by_sensor(bench) == {"H1": [601], "H2": [600], "H5": [605, 615], "H6": [600]}
+
+
+@pytest.mark.parametrize(
+    "folders", ["2027/3/9 2027/3/10", "2027-3-9 2027-3-10", "9.3.2027 10.3.2027", "2026 2027"]
+)
+def test_a_headless_file_keeps_the_header_of_the_last_day_or_year(begin, path, folders):
+    bench, logger = begin(f"{path.parent}/**/*.csv", at=2)
+    first, second = (path.parent / each / "strain.csv" for each in folders.split())
+    write(bench, first, f"{NORTH}{logger.stamp(0)},601,600\n")
+    write(bench, second, f"{logger.stamp(1)},611,600\n")
+    assert by_sensor(bench) == {"H1": [601, 611], "H2": [600]}
+
+
+def beside_a_copy(begin, path, is_numbered, more=""):
+    """By sensor, after another logger has begun a file without a header."""
+    bench, logger = begin(at=3, more=f'[sources.piers]\npaths = "{path.parent}/**/*.csv*"\n{more}')
+    own, copy = (path.parent / "north" / x for x in ("strain.csv", "strain-1.csv"))
+    write(bench, own if is_numbered else own.with_suffix(".csv.1"), f"{NORTH}{logger.stamp(0)},601,600\n")
+    if is_numbered:
+        own.rename(copy)
+        write(bench, own, f"{logger.stamp(1)},601,600\n")
+    other = "north/strain-2.csv" if is_numbered else "south/strain.csv"
+    write(bench, path.parent / other, f"{logger.stamp(2)},615,600\n")
+    return by_sensor(bench)
+
+
+@pytest.mark.parametrize("is_numbered", [False, True])
+def test_a_declared_header_goes_before_that_of_another_logger_s_copy(begin, path, is_numbered):
+    found = beside_a_copy(begin, path, is_numbered, 'header = ["time", "H5", "H6"]')
+    assert found == {"H1": [601], "H2": [600], "H5": [615], "H6": [600]}
+
+
+@known_issue("without a declared header, only names say whose a rotated copy is")
+@pytest.mark.parametrize("is_numbered", [False, True])
+def test_a_new_logger_s_headless_file_gets_no_header_from_another_s_copy(begin, path, is_numbered):
+    found = beside_a_copy(begin, path, is_numbered)
+    with symptom():
+        assert found["H1"] == [601]
+
+
+def test_a_device_that_comes_back_after_its_stand_in_is_read_at_once(begin):
+    bench, logger = begin(at=5, more=UPLINKS.format("chirpstack"), connects=False)
+    for record, eui in enumerate(["00aa", "00aa", "00ff", "00ff", "00aa", "00aa"]):
+        bench.hear((eui, json.dumps(uplink("chirpstack", eui, logger.stamp(record), 600 + record))))
+    assert by_sensor(bench) == {"H1": [*range(600, 606)]} and "kept" not in bench.warning

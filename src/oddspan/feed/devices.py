@@ -31,7 +31,10 @@ class Devices:
             self._spans[sensor][device] = _Span(*times)
 
     def namesake(self, sensor: str, device: str, time_us: int, ignored: Container[str]) -> str | None:
-        """Notes a record. Returns another device that has fed its sensor since this one's last record."""
+        """Notes a record. Returns another device that has fed its sensor since this one's last record.
+
+        One that began after that record, and has sent several, may have stood in during a repair.
+        """
         spans = self._spans[sensor]
         first_us, before_us, last_us = spans.get(device) or (time_us,) * 3
         if time_us > last_us:
@@ -42,7 +45,8 @@ class Devices:
             is_in_turn = (
                 other != device and span.first_us < time_us and span.last_us >= min(before_us, time_us)
             )
-            if is_in_turn and other not in ignored:
+            stood_in = before_us < span.first_us < span.last_us < time_us
+            if is_in_turn and not stood_in and other not in ignored:
                 return other
         return None
 

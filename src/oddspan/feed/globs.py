@@ -9,6 +9,7 @@ import heapq
 import math
 import os
 import re
+import time
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from enum import IntEnum
@@ -36,8 +37,8 @@ _NOT_READY: Final = re.compile(r"\..*|.*(~|\.(tmp|temp|part|partial|filepart|crd
 _A_DAY: Final = re.compile(r"20\d\d([-_.T]?\d\d){0,4}|([0-3]\d[-_.]){2}20\d\d|\d\d((0[1-9]|1[012])[0-3]\d)?")
 """Or a part of one, as a folder's name."""
 _A_DATE: Final = re.compile(
-    r"/(20\d\d[-_./]?(0[1-9]|1[012])([-_./]?[0-3]\d([-_./T]?\d\d){0,3})?|([0-3]\d[-_.]){2}20\d\d"
-    r"|2\d(0[1-9]|1[012])[0-3]\d)(?=/|$)"
+    r"/(20\d\d[-_./]?(0[1-9]|1[012])([-_./]?[0-3]\d([-_./T]?\d\d){0,3})?|([0-3]?\d[-_.]){2}20\d\d"
+    r"|20\d\d[-_./](0?[1-9]|1[012])[-_./][0-3]?\d([-_./T][0-5]?\d){0,3}|2\d(0[1-9]|1[012])[0-3]\d)(?=/|$)"
 )
 """A month or a day, as one folder or several. A number alone may be a logger's."""
 
@@ -73,6 +74,12 @@ def series_of(path: str) -> str:
 def undated_home(path: str) -> str:
     """A file's folder, without the parts that are dates."""
     return _A_DATE.sub("", os.path.dirname(path))
+
+
+def a_year_earlier(home: str, modified_s: float) -> str:
+    """A folder's number is a year if its file was written in that, in any time zone."""
+    years = "|".join(str(time.gmtime(modified_s + each).tm_year) for each in (-86_400, 86_400))
+    return re.sub(rf"(?<=/)({years})(?=/|$)", lambda found: str(int(found[0]) - 1), home)
 
 
 def home_of(copy: str, originals: Iterable[str]) -> str:

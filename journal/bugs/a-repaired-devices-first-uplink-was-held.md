@@ -1,0 +1,13 @@
+# A repaired device's first uplink was held
+
+**Found by** a model testing the latest fixes to the feed.
+
+**How it showed.** A device came back from repair, and took over from its stand-in. Its first uplink was held as a namesake's.
+
+**Cause.** Any return counted as sending in turn.
+
+**Fix.** It does not if the other device began after this one's last record, and has sent several.
+
+**Cost.** A slow namesake gets one more record judged before both are held. A stand-in that serves a second time still has its first uplink held.
+
+**Test.** `test_a_device_that_comes_back_after_its_stand_in_is_read_at_once`.
