@@ -64,3 +64,11 @@ def test_a_revision_that_gives_another_broker_a_user_does_not_send_it_the_passwo
 
         assert b"secret" in until(lambda: login(own, b"pier"))
         assert b"secret" not in until(lambda: login(other, b"guest"))
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_up_keeps_a_password_that_only_one_address_of_a_login_has(tmp_path, order):
+    urls = CLOUD.replace("@", ":key@"), CLOUD.replace("up/", "air/")
+    FeedOptions(urls[::order]).arguments(written := tmp_path / "written", [])
+    brokers = [Broker.at(CLOUD), Broker.at(urls[1])]
+    assert [*map(Passwords(written, brokers).of, brokers)] == ["key", "key"]

@@ -21,14 +21,15 @@ class Passwords:
 
     def __init__(self, file: Path | None, named: Iterable[Broker]) -> None:
         self._file = file
-        self._logins = {each.login: each for each in named if each.user}
+        self._logins = {x.login: x for x in sorted(named, key=lambda each: bool(each.password)) if x.user}
+        """Of several addresses with one login, that which has its password."""
         self._needy = {each.place for each in self._logins.values() if not each.password}
         self._given()
 
     def of(self, broker: Broker) -> str | None:
         """The file is read each time, so a changed password needs no restart."""
-        given = self._given()
-        return broker.password or given.get(broker.login) or given.get(broker.place)
+        given, named = self._given(), self._logins.get(broker.login, broker)
+        return broker.password or given.get(broker.login) or named.password or given.get(broker.place)
 
     def as_text(self) -> str:
         """For a file that gives the same passwords. It is empty if there are none."""
