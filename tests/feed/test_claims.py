@@ -227,3 +227,19 @@ def test_an_uplink_whose_gateway_s_clock_has_gone_back_gets_the_server_s_time(be
     (verdict, *_) = heard(begin, lora("chirpstack"), message).run(20)
     with symptom():
         assert verdict.time_ms == 1_805_961_600_000
+
+
+@pytest.mark.parametrize("listed", ["*", "b*"])
+def test_a_wildcard_for_keys_passes_over_no_device_whose_keys_are_sensors(begin, listed):
+    more = source("nodes", "#", f'format = "chirpstack"\nignore = ["{listed}"]')
+    assert judged(heard(begin, more, chirpstack("bridge", TIME, {"H1": 601, "battery": 3.6}))) == [601]
+
+
+def test_a_mapped_column_s_held_lines_are_read_though_a_wildcard_fits_its_heading(begin, path, tmp_path):
+    more = f'[sources.pier]\npaths = "{path}"\nignore = ["S*"]\nsensors = {{S1 = "H1", S9 = "H9"}}'
+    bench, logger = begin(more=more)
+    append(path, f"time,S1,S9,S10\n{logger.stamp(0)},601,609,0\n")
+    assert judged(bench) == [601]
+    bench.save()
+    bench.revise(wired_site(tmp_path / "revised", 9, more=more), dated=True)
+    assert judged(bench) == [601, 609]

@@ -400,9 +400,15 @@ def _spellings(names: list[str]) -> list[str]:
 
 
 def was_ignored(outlet: Outlet, site: Site) -> bool:
-    """Whether its source has passed it over under that revision, which lacked its sensor."""
-    own = (each.stated for each in site.settings.sources if each.name == outlet.source)
-    return any(_ignores(stated, site.settings.readings, x) for stated in own for x in outlet.spellings)
+    """Whether its source has passed it over under that revision, which lacked its sensor.
+
+    What it had mapped goes by the name that it was mapped to.
+    """
+    keys = {each.casefold() for each in outlet.spellings}
+    for own in (each for each in site.settings.sources if each.name == outlet.source):
+        mapped = [name for key, name in own.sensors.items() if key.casefold() in keys]
+        return any(_ignores(own.stated, site.settings.readings, x) for x in mapped or outlet.spellings)
+    return False
 
 
 def _ignores(stated: ReadingsSettings, site: ReadingsSettings, name: str) -> bool:
@@ -411,11 +417,14 @@ def _ignores(stated: ReadingsSettings, site: ReadingsSettings, name: str) -> boo
 
 
 def _is_passed_over(declared: Declaration, roster: LiveRoster, name: str | None) -> bool:
-    """Whether `ignore` has a row's sensor or device, while no sensor has that name or a key of it."""
-    if (
-        not (name and _ignores(declared.stated, roster.site.settings.readings, name))
-        or roster.index.get(name) is not None
-    ):
+    """Whether `ignore` has a row's sensor or device, while no sensor has that name or a key of it.
+
+    Without a `value_column`, a wildcard may be meant for keys, and a device's other keys may be sensors.
+    """
+    stated, site = declared.stated, roster.site.settings.readings
+    if not (name and _ignores(stated, site, name)) or roster.index.get(name) is not None:
+        return False
+    if not declared.value_column and name not in (*(stated.ignore or ()), *(site.ignore or ())):
         return False
     names = (each.casefold() for each in (*roster.names, *declared.sensors, *declared.thermometers))
     return not any(f"{each}.".startswith(f"{name.casefold()}.") for each in names)
