@@ -136,3 +136,18 @@ def test_a_lone_station_judges_though_it_cannot_read_its_first_revision(tmp_path
         cluster.run(45)
         pending = cluster.stations.machines["b"].replica_node.pending(0, 99)
         assert cluster.taken[-2][1] in [each.name for each in pending if each.status == "complete"]
+
+
+@pytest.mark.parametrize("has_gateway", [False, True])
+def test_beside_a_pair_without_gateways_a_station_is_alone_only_if_it_has_one(tmp_path, has_gateway):
+    """While the mesh is down, the pair still saves a feed's rounds, and pages for them."""
+    site, names = random_site(tmp_path / "site", sensors=10), ("a", "b", "c")
+    cluster = Cluster("", tuple(Station(name, f"{name}:1") for name in names), gateways=1)
+    thread = ReplicaThread(cluster, "a", tmp_path / "a", site)
+    with closing(thread.replica_node):
+        thread.replica_node.set_gateways(int(has_gateway))
+        thread._heard_s -= 2 * HUNG_S
+        report = ReplicaReport(State(), Role.RECOVERING, 1, None)
+        identity = Identity("log", 0, site.fingerprint, names)
+        thread._receive("b", Heartbeat(identity, report, pair=(1, 2), listed=names))
+        assert (thread.alone_s > HUNG_S) == has_gateway

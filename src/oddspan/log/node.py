@@ -174,6 +174,11 @@ class ReplicaNode:
         self._gateways.append(count)
         self._unplayed.append(unplayed)
 
+    @property
+    def has_gateways(self) -> bool:
+        """For any thread."""
+        return self._gateways[0] > 0
+
     def set_fit(self, fit: bool) -> None:
         """Whether the station's other parts could do their share of a leader's job."""
         self._fitness.append(fit)

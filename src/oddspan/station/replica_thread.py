@@ -68,7 +68,7 @@ class ReplicaThread(Worker):
 
     @property
     def alone_s(self) -> float:
-        """For how long it has heard no station with a log and a gateway. For any thread, even in a hang."""
+        """For how long it has heard no station that would do in its place. For any thread, even in a hang."""
         return time.monotonic() - self._heard_s
 
     def _readings_ms(self, number: int, revision: int) -> int | None:
@@ -79,11 +79,15 @@ class ReplicaThread(Worker):
     def _receive(self, peer: str, message: Message) -> None:
         """A beat that says nothing new waits for the next tick."""
         self.replica_node.receive(peer, message)
-        if isinstance(message, Heartbeat) and message.identity and message.reach > 0:
+        if isinstance(message, Heartbeat) and message.identity and self._would_do(message):
             self._heard_s = time.monotonic()
         before, self._beats[peer] = self._beats.get(peer), message if isinstance(message, Heartbeat) else None
         if message != before:
             self.wake()
+
+    def _would_do(self, beat: Heartbeat) -> bool:
+        """Its sender has a gateway. Where this station has none either, a pair saves the feed's rounds."""
+        return beat.reach > 0 or (bool(beat.pair) and not self.replica_node.has_gateways)
 
     def _step(self) -> Callable[[Endpoint], None] | None:
         before, store = self.replica_node.status, self._store
