@@ -1,6 +1,8 @@
 """The fed side has its own rounds and its own time, whether the mesh beside it is live, dated or dead."""
 
 from contextlib import closing
+from functools import partial
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -14,6 +16,7 @@ from harness.web.helpers import answered, eventually, http
 from oddspan.alarms.findings import Paged, Started
 from oddspan.alarms.notes import Act, ActionStamp, EndWorks, FedClockNote, PlanWorks
 from oddspan.alarms.panel import Panel
+from oddspan.api.models import Region
 from oddspan.api.times import iso
 from oddspan.paging.service import Alerting
 
@@ -198,3 +201,44 @@ def test_lasting_fed_damage_rises_once_after_a_restore_though_the_mesh_has_never
             log.save_note(msgpack.encode(Started("a", None, True, (0, log.tip.notes))))
     with closing(indexed(log)) as index:
         assert [each.event.change for each in index.events(0, 9)] == ["raised", "acknowledged", "raised"]
+
+
+@pytest.mark.parametrize("fed", [False, True])
+def test_an_absence_that_was_paged_amid_works_rises_only_after_them(tmp_path, fed):
+    """A station without its index knows of no works."""
+
+    def absent(ticks):
+        return [verdict(site, fed, tick, SOUND, [0]) for tick in ticks]
+
+    log, lone = Log(site := two_sided(tmp_path)), Panel()
+    save = log.save_late if fed else log.save
+    take = partial(lone.take_late, find={}.get) if fed else lone.take_round
+    (page,) = (event for each in absent(range(1, 12)) for event in take(each, site))
+    save(verdict(site, fed, 0, SOUND))
+    plan = structs.replace(works(page.rise.sensors, 1), lasts_ms=15_000 * STEP_S[fed])
+    Story.act(SimpleNamespace(log=log, tick=0, off_ms=None), plan)
+    for each in absent(range(1, 12)):
+        save(each)
+    log.save_note(msgpack.encode(Paged([page.rise])))
+    for each in absent(range(12, 30)):
+        save(each)
+    with closing(indexed(log)) as index:
+        events = [each.event for each in index.events(0, 9) if hasattr(each, "event")]
+    assert [(each.change, each.alarm.reason) for each in events] == [
+        ("cleared", "its sensors are retired, or under works"),
+        ("raised", None),
+    ]
+
+
+def test_works_on_a_fed_region_excuse_a_mesh_sensor_that_a_revision_puts_there(tmp_path):
+    log = Log(two_sided(tmp_path))
+    log.edit(sensors=lambda rows: [row | {"z": 50 * (row["sensor"] == "S1")} for row in rows])
+    (story := Story(log, 0)).play(3)
+    story.act(structs.replace(works([], 15), region=Region(z=(40, 60))))
+    story.play(1)
+    log.edit(sensors=lambda rows: [row | {"z": 50} if row["sensor"] == "S0" else row for row in rows])
+    for _ in range(80):
+        log.save(verdict(log.site, False, log.tip.rounds, SOUND, [0]))
+    with closing(indexed(log)) as index:
+        (rise,) = (each.event for each in index.events(0, 9) if hasattr(each, "event"))
+    assert rise.round > 70

@@ -246,7 +246,7 @@ class AlarmJudge:
         round, other = max(self._memory.mark.rounds - 1, 0), self._panel.covering(rise)
         alarm = StoredAlarm(rise, rise.severity, cleared=round, replaced=True)
         if other is None:
-            reason = "its sensors are retired" if rise.sensors else _LOST
+            reason = "its sensors are retired, or under works" if rise.sensors else _LOST
             return StoredEvent("cleared", round, self._site.revision, replace(alarm, reason=reason))
         alarm = replace(alarm, same_as=str(other), reason=f"it is another name of the alarm {other}")
         return StoredEvent("merged", round, self._site.revision, alarm)

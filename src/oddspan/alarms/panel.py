@@ -11,7 +11,7 @@ from typing import Final
 from msgspec import Struct, field
 from msgspec.structs import replace
 
-from oddspan.alarms.absences import absence_severity
+from oddspan.alarms.absences import COUNTED, absence_severity
 from oddspan.alarms.drifts import DAY_MS, SHOWN_DRIFTS, DriftCheck, StoredDrift, doubled
 from oddspan.alarms.events import (
     BY_FED_TIME,
@@ -195,6 +195,7 @@ class Panel(Struct, omit_defaults=True):
 
     def take_round(self, decision: Decision, site: Site) -> list[StoredEvent]:
         """`site` is under the decision's revision."""
+        self._share_fed_works(decision, site)
         step = self.tracker.take(decision, site, self._heed(self.paged.__contains__))
         step.cleared.update(dict.fromkeys(self.uncleared))
         self.uncleared = []
@@ -291,9 +292,10 @@ class Panel(Struct, omit_defaults=True):
         return events
 
     def uncovered(self, rise: Rise, site: Site) -> Ranges:
-        """Those of its sensors that have had no alarm of its kind since it rose."""
+        """Those of its sensors that have had no alarm of its kind since it rose, and that no works excuse."""
         tracker, site = self._side_of(rise, site)
-        return without(tracker.unalarmed(rise, site), self._over_since(rise))
+        excused = tracker.excused_sensors if rise.alarm.kind in COUNTED else []
+        return without(tracker.unalarmed(rise, site), union(self._over_since(rise), excused))
 
     def covering(self, rise: Rise) -> AlarmId | None:
         """An alarm of the same kind that has any of its sensors, and is active or has ended since it rose."""
@@ -407,6 +409,18 @@ class Panel(Struct, omit_defaults=True):
         for works_id, booking in self.tracker.schedule.bookings.items():
             if works_id not in fed.over and common(booking.sensors, site.with_both_sides.fed):
                 fed.bookings.setdefault(works_id, booking)
+
+    def _share_fed_works(self, round: Decision, site: Site) -> None:
+        """The fed side's can gain mesh sensors. A mesh with other dates might never end them."""
+        if not self.fed or round.time_ms is None:
+            return
+        mesh = self.tracker.schedule
+        for works_id in sorted(self.fed.schedule.bookings.keys() - {*mesh.bookings, *mesh.over}):
+            booking = self.fed.schedule.bookings[works_id]
+            if booking.start_ms <= round.time_ms + mesh.lag_ms < booking.end_ms:
+                booking = booking.placed(site.with_both_sides)
+                if without(booking.sensors, site.with_both_sides.fed):
+                    mesh.bookings[works_id] = booking
 
     def _side_of(self, rise: Rise, site: Site) -> tuple[Tracker, Site]:
         if _is_beside(rise.sensors, rise.revision, site):
