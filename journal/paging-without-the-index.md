@@ -16,7 +16,7 @@ The old fallback began after 15 s, and read the same records in the same order w
 
 ## The rule
 
-Once the index is 4 s behind, for any cause, `paging/fallback.py` judges the verdicts that come after the last one whose alarms were told. After 15 s the station also pages `not_saving`.
+Once the index is 4 s behind, for any cause, `paging/fallback.py` judges the verdicts that come after the last one whose alarms were told. After 15 s the station also pages `not_saving`, [unless the index is only working off a backlog](bugs/backlog-paged-not-saving-and-shelved-damage.md).
 
 - **Where it begins.** Each sender notes how far the index was settled when it last had nothing to tell. After a start, the log's last findings and notes of progress stand in for that.
 - **Live work first.** It goes in the log's order for half a second, which gives the ids that the index will give. Then it keeps only the newest six verdicts of each side's rounds and late verdicts, and those take turns.

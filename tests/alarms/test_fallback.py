@@ -5,15 +5,18 @@ import random
 import threading
 from functools import partial
 from itertools import count
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
+from msgspec import msgpack
 
 from harness.side_trials import two_sided, verdict
 from harness.web import pagers
 from harness.web.alarms import history_to_lend, withheld
 from harness.web.fake import FakeBackend, Log, decide, served
 from harness.web.helpers import answered, eventually, small_site
+from oddspan.alarms.notes import Act
 from oddspan.alarms.rules import Tracker
 from oddspan.history.index import AlarmIndex
 from oddspan.log.database import StoreError
@@ -291,3 +294,29 @@ def test_lasting_damage_pages_though_rounds_keep_coming_faster_than_they_are_jud
             log.save_late(verdict(site, True, next(ticks), [400, *SOUND[1:]]))
         asyncio.run(fallback.advance(backend.status(), False, False))
     assert [each.change.kind for each in fallback.raised] == ["outlier"]
+
+
+def test_an_index_that_works_off_a_backlog_is_no_outage_and_its_shelves_hold(tmp_path, monkeypatch):
+    async def play():
+        await alarms._start()
+        await alarms._advance(lambda index: index.advance(backend, 3, log.tip.notes))
+        alarms._caught_up(True)
+        alarms._indexing.begin("it is behind")
+        clock[0] += 2 * indexer.STALL_S
+        await alarms._advance(lambda index: index.advance(backend, 4, log.tip.notes))
+        assert alarms.behind and not alarms.long_behind
+        assert [each.is_of_outlier_in(alarms.shelved) for each in fallback.raised] == [True, False]
+        clock[0] += 2 * indexer.STALL_S
+        assert alarms.long_behind and not alarms.shelved
+        await alarms._on_thread(alarms._close)
+
+    log, clock = Log(small_site(tmp_path)), [0]
+    monkeypatch.setattr(indexer, "time", SimpleNamespace(monotonic=lambda: clock[0]))
+    log.save(outliers=[2], times=3)
+    log.save_note(msgpack.encode(Act(b"1", ("outlier-2-2",), "", "", rounds=100)))
+    log.save(outliers=[2, 6], times=3)
+    fallback = fallback_of(backend := FakeBackend(log), LogLength(0, 0))
+    told(fallback, backend)
+    alarms = indexer.AlarmIndexer(backend, SimpleNamespace(rounds=6, status=backend.status()), tmp_path)
+    with alarms._thread:
+        asyncio.run(play())

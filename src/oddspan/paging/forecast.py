@@ -8,7 +8,7 @@ Nor does it read the store, whose disk may have failed.
 import asyncio
 import sys
 import time
-from collections.abc import Callable, Hashable, Sequence
+from collections.abc import Callable, Container, Hashable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import cached_property
@@ -50,6 +50,10 @@ class Ahead:
         change = self.change
         what = change.shelved, change.severity, change.sensors, change.reading, change.beyond
         return change.alarm, change.round, msgspec.msgpack.encode(what)
+
+    def is_of_outlier_in(self, tags: Container[str]) -> bool:
+        """A shared alarm's tag is its id, which another panel may have given to other damage."""
+        return bool(self.page and self.page.rise.reading and self.page.rise.alarm.tag in tags)
 
 
 class _Loan(NamedTuple):

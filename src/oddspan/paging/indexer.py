@@ -85,12 +85,15 @@ class _Place(NamedTuple):
     owes: bool = False
     history_rounds: int = 0
     is_converted: bool = False
+    shelved: frozenset[str] = frozenset()
+    """The tags."""
 
     @classmethod
     def of(cls, index: AlarmIndex) -> "_Place":
         saved = LogPosition() if index.converted else index.progress.filed.mark
         settled = saved if index.converted and index.owes else index.settled
-        return cls(index.taken, settled[:2], saved, index.owes, index.histories.rounds, bool(index.converted))
+        rounds, shelved = index.histories.rounds, frozenset(index.memory.panel.shelves)
+        return cls(index.taken, settled[:2], saved, index.owes, rounds, bool(index.converted), shelved)
 
 
 class AlarmIndexer:
@@ -116,6 +119,8 @@ class AlarmIndexer:
         self._indexing = Delay()
         self._failing, self._working = Delay(), Delay()
         """Since the first failure that it has not got past, and since its thread's present work began."""
+        self._moved_s = 0.0
+        """When it last took a record."""
         self.feeding = Delay()
         """The webhook tells this when it is held up here. A refusing receiver does not count."""
         self.has_started = False
@@ -140,8 +145,18 @@ class AlarmIndexer:
 
     @property
     def long_behind(self) -> str | None:
-        """Why, once that has lasted for `STALL_S`."""
-        return self._indexing.stall if self.behind else None
+        """Why, once that has lasted for `STALL_S`. A backlog is no fault."""
+        return self._indexing.stall if self.behind and not self._is_working_off else None
+
+    @property
+    def shelved(self) -> frozenset[str]:
+        """The tags of its shelves, unless it might not come to their ends."""
+        return self._place.shelved if self._is_working_off else frozenset()
+
+    @property
+    def _is_working_off(self) -> bool:
+        """It has been abreast, and goes on taking records."""
+        return self.has_started and time.monotonic() - self._moved_s <= STALL_S
 
     @property
     def is_stuck(self) -> bool:
@@ -358,7 +373,9 @@ class AlarmIndexer:
                 raise
             return _Place.of(index)
 
-        self._place = await self._use(advance)
+        taken, self._place = self._place.taken, await self._use(advance)
+        if self._place.taken != taken:
+            self._moved_s = time.monotonic()
         self._advanced.fire()
 
     async def _recover(self, error: Exception) -> None:

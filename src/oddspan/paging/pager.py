@@ -231,6 +231,7 @@ class Pager:
         async with self._lock:
             has_log = self.watch.status.log is not None
             rises = self._fallback.raised if self._fallback else []
+            rises = [each for each in rises if not each.is_of_outlier_in(self.indexer.shelved)]
             if not self.lacks_alarms and (self.is_alone or self.leads):
                 async with self._while_abreast():
                     rises = await self._unsaved.raised_so_far()
