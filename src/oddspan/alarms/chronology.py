@@ -74,7 +74,7 @@ class Chronology(Struct, omit_defaults=True):
     rivalled: Ranges = field(default_factory=list)
     """The instants that have had a rival. Their neighbours may get one too, as a clock was set back."""
     forgotten: Ranges = field(default_factory=list)
-    first: int | None = None
+    first: int | None = field(default=None, name="at")
     """The instant of the first round that it has taken."""
 
     def take(self, decision: Decision, site: Site, instant: int, late: bool) -> "Placement":
