@@ -3,6 +3,7 @@
 import asyncio
 import random
 import threading
+from contextlib import closing
 from functools import partial
 from itertools import count
 from types import SimpleNamespace
@@ -14,8 +15,9 @@ from msgspec import msgpack
 from harness.side_trials import two_sided, verdict
 from harness.web import pagers
 from harness.web.alarms import history_to_lend, withheld
-from harness.web.fake import FakeBackend, Log, decide, served
+from harness.web.fake import FakeBackend, Log, decide, indexed, served
 from harness.web.helpers import answered, eventually, small_site
+from oddspan.alarms.findings import Paged
 from oddspan.alarms.notes import Act
 from oddspan.alarms.rules import Tracker
 from oddspan.history.index import AlarmIndex
@@ -320,3 +322,27 @@ def test_an_index_that_works_off_a_backlog_is_no_outage_and_its_shelves_hold(tmp
     alarms = indexer.AlarmIndexer(backend, SimpleNamespace(rounds=6, status=backend.status()), tmp_path)
     with alarms._thread:
         asyncio.run(play())
+
+
+@pytest.mark.parametrize("is_told", [False, True], ids=["passed over", "before all that it reads"])
+def test_it_pages_no_id_that_the_log_gives_to_other_sensors(tmp_path, slow_rules, is_told):
+    def play(rounds, unreached=()):
+        for _ in range(rounds):
+            log.save_late(verdict(site, True, next(ticks), SOUND, unreached))
+
+    log, ticks = Log(site := two_sided(tmp_path)), count()
+    log.save(verdict(site, False, 0, SOUND))
+    play(12, [0])
+    play(300 if is_told else 30)
+    start = LogLength(1, log.tip.notes * is_told)
+    fallback = fallback_of(backend := FakeBackend(log), start)
+    for _ in range(12):
+        told(fallback, backend)
+        play(1, [1])
+    (page,) = (each.page for each in fallback.raised)
+    log.save_note(msgpack.encode(Paged([page.rise])))
+    with closing(indexed(log)) as index:
+        events = [each.event for each in index.events(0, 9)]
+    assert [each.alarm.same_as for each in events if each.alarm.id == str(page.rise.alarm)] == [
+        "unreached-0.1"
+    ]

@@ -12,7 +12,7 @@ from typing import Final, NamedTuple, Self
 
 import msgspec
 
-from oddspan.alarms.events import Rise, StoredExcursion
+from oddspan.alarms.events import AlarmId, Rise, StoredExcursion
 from oddspan.alarms.findings import PART_BYTES, Paged
 from oddspan.alarms.stretches import common, is_among
 from oddspan.runtime.files import write_whole
@@ -47,6 +47,10 @@ class EarlyPage(NamedTuple):
     def key(self) -> Hashable:
         """The log need not hear of a further rise, unless that has further sensors."""
         return self.rise.alarm, *self.rise.sensors
+
+    def named(self, alarm: AlarmId) -> Self:
+        fallback = self.fallback and (self.fallback[0]._replace(alarm=alarm), self.fallback[1])
+        return self._replace(rise=self.rise._replace(alarm=alarm), fallback=fallback)
 
     def under(self, history: History) -> Rise:
         """If nothing else of it can be read there, the log still hears of its id."""

@@ -140,7 +140,8 @@ class FallbackAlarms:
         if with_pending and not self._waiting:
             await own.take_pending()
             has_more, self._recounts = has_more or not own.is_whole, recounts
-        self._raised |= {each.key: each for each in own.raised}
+        rises = (each.with_own_id() if own.has_gaps else each for each in own.raised)
+        self._raised |= {each.key: each for each in rises}
         own.raised.clear()
         self._forecast = own
         return has_more
@@ -151,6 +152,10 @@ class FallbackAlarms:
         known = self._verdicts(LogLength(*(max(each - _KNOWN_RECORDS, 0) for each in told)), told)
         first = min((each.number for each in known if each.is_round), default=told.rounds)
         own, self._waiting = Forecast.fresh(self._backend, first, []), deque(known)
+        # All that notes raise between two rounds is numbered in one series, whose start it may not have read.
+        own.has_gaps = told.notes > _KNOWN_RECORDS and {told.rounds} == {
+            each.rounds_before for each in known if not each.is_round
+        }
         delays = self._backend.site.alarms
         self._judge(own, forecast.SLICE_S)
         self._keep_newest(own, max(2 * delays.on_rounds, delays.unreached_rounds))

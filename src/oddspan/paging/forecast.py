@@ -8,6 +8,7 @@ Nor does it read the store, whose disk may have failed.
 import asyncio
 import sys
 import time
+import zlib
 from collections.abc import Callable, Container, Hashable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, replace
@@ -34,6 +35,7 @@ from oddspan.site.history import History
 from oddspan.site.model import Site
 
 _PENDING_BATCH: Final = 16
+_OWN_SERIALS: Final = range(10**8, 10**9)
 SLICE_S: Final = 0.5
 """A long queue is taken for so long at a time, so that its first alarms do not wait for its end."""
 
@@ -50,6 +52,14 @@ class Ahead:
         change = self.change
         what = change.shelved, change.severity, change.sensors, change.reading, change.beyond
         return change.alarm, change.round, msgspec.msgpack.encode(what)
+
+    def with_own_id(self) -> "Ahead":
+        """One that no other sensors' alarm will have, for the log to merge. An outlier's has that."""
+        if not (page := self.page) or page.rise.reading:
+            return self
+        serial = _OWN_SERIALS[zlib.crc32(msgspec.msgpack.encode(page.key)) % len(_OWN_SERIALS)]
+        name = page.rise.alarm._replace(serial=serial)
+        return Ahead(replace(self.change, alarm=str(name)), page.named(name))
 
     def is_of_outlier_in(self, tags: Container[str]) -> bool:
         """A shared alarm's tag is its id, which another panel may have given to other damage."""
@@ -79,6 +89,8 @@ class Forecast:
         """How many pending late verdicts it has taken."""
         self.is_whole = True
         """It has not stopped amid the queue."""
+        self.has_gaps = False
+        """It has not seen every verdict, so the index may give its ids to other damage."""
         self._saved_alarms = {*panel.latches}
         self._judged_rounds = self.rounds
         """Up to the last that it has not passed over."""
@@ -133,6 +145,7 @@ class Forecast:
 
     def break_counts(self, fed: bool, are_rounds: bool) -> None:
         """Verdicts of that side were passed over. If those were late ones, its last rounds still add up."""
+        self.has_gaps = True
         if tracker := self._panel.fed if fed else self._panel.tracker:
             delays = self._backend.site.alarms
             tracker.break_counts(0 if are_rounds else max(2 * delays.on_rounds, delays.unreached_rounds))
