@@ -8,6 +8,6 @@
 
 **Fix.** It does not if the other device began after this one's last record, and has sent several.
 
-**Cost.** A slow namesake gets one more record judged before both are held. A stand-in that serves a second time still has its first uplink held.
+**Cost.** A slow namesake gets one more record judged before both are held. A stand-in that serves a second time still has its first uplink held (`test_a_stand_in_that_serves_a_second_time_is_read_at_once`). Excusing every run of several uplinks would let two namesakes that each send in pairs pass for one device.
 
 **Test.** `test_a_device_that_comes_back_after_its_stand_in_is_read_at_once`.

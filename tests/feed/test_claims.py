@@ -243,3 +243,25 @@ def test_a_mapped_column_s_held_lines_are_read_though_a_wildcard_fits_its_headin
     bench.save()
     bench.revise(wired_site(tmp_path / "revised", 9, more=more), dated=True)
     assert judged(bench) == [601, 609]
+
+
+@pytest.mark.parametrize(
+    ("heading", "listed", "first", "then"),
+    [
+        ("S9 [ue]", "S*", "S9", "S9"),
+        ("H9", "H9", "H9", "S8"),
+        ("S9", "H*", "S8", "S9"),
+        ("h9", "H*", "S8", "S8"),
+    ],
+)
+def test_what_ignore_had_not_passed_over_is_read_once_its_sensor_is_added(
+    begin, path, tmp_path, heading, listed, first, then
+):
+    more = f'[sources.pier]\npaths = "{path}"\nignore = ["{listed}"]\nsensors.'
+    bench, logger = begin(at=1, more=f'{more}{first} = "X9"')
+    append(path, f"time,H1,{heading}\n{logger.stamp(0)},601,609\n{logger.stamp(1)},600,\n")
+    bench.run(20)
+    bench.save()
+    assert "kept" in bench.warning
+    bench.revise(wired_site(tmp_path / "revised", 9, more=f'{more}{then} = "H9"'), dated=True)
+    assert {*judged(bench)} == {601, 609}

@@ -201,3 +201,14 @@ def test_a_device_that_comes_back_after_its_stand_in_is_read_at_once(begin):
     for record, eui in enumerate(["00aa", "00aa", "00ff", "00ff", "00aa", "00aa"]):
         bench.hear((eui, json.dumps(uplink("chirpstack", eui, logger.stamp(record), 600 + record))))
     assert by_sensor(bench) == {"H1": [*range(600, 606)]} and "kept" not in bench.warning
+
+
+@known_issue("a device's second return is taken for sending in turn")
+def test_a_stand_in_that_serves_a_second_time_is_read_at_once(begin):
+    bench, logger = begin(at=7, more=UPLINKS.format("chirpstack"), connects=False)
+    for record, eui in enumerate(["00aa", "00aa", "00ff", "00ff"] * 2):
+        bench.hear((eui, json.dumps(uplink("chirpstack", eui, logger.stamp(record), 600 + record))))
+    found = by_sensor(bench)["H1"]
+    assert found[:6] == [*range(600, 606)]
+    with symptom():
+        assert found == [*range(600, 608)]

@@ -61,6 +61,8 @@ class Outlet(NamedTuple):
     source: str = ""
     spellings: tuple[str, ...] = ()
     """By any of which that source's `ignore` may have passed it over."""
+    key: str = ""
+    """The name that it was found by, among that source's `sensors` or else the site's."""
 
 
 class Fault(NamedTuple):
@@ -198,7 +200,7 @@ class ColumnLayout:
             return [(number, label) for number, label in found if number is not None]
 
         declared, index, layer = self.declared, self._roster.index, self._layer
-        found = [look_up(index, names)]
+        found, key = [look_up(index, names)], ""
         for number, label in look_up(self._renamed, names)[:1]:
             key = self._renamed_keys[number]
             layer = Layer.TEMPERATURES if key in declared.thermometers else layer
@@ -226,8 +228,8 @@ class ColumnLayout:
         if layer == Layer.TEMPERATURES:
             return self._add_warmth(plan, column, bearers, labels)
         label = self._label(column, labels)
-        spellings = (*_spellings(names), *(self._roster.names[each[0][0]] for each in found))
-        own_terms = label, declared.late_seconds, declared.name, spellings
+        key = key or self._roster.names[found[0][0][0]]
+        own_terms = label, declared.late_seconds, declared.name, tuple(_spellings(names)), key
         plan.outlets.extend(Outlet(column, layer, x, *own_terms) for x in bearers)
 
     def _bearers(self, found: list[int]) -> Bearers:
@@ -404,10 +406,9 @@ def was_ignored(outlet: Outlet, site: Site) -> bool:
 
     What it had mapped goes by the name that it was mapped to.
     """
-    keys = {each.casefold() for each in outlet.spellings}
     for own in (each for each in site.settings.sources if each.name == outlet.source):
-        mapped = [name for key, name in own.sensors.items() if key.casefold() in keys]
-        return any(_ignores(own.stated, site.settings.readings, x) for x in mapped or outlet.spellings)
+        names = _spellings([name]) if (name := own.sensors.get(outlet.key)) else outlet.spellings
+        return any(_ignores(own.stated, site.settings.readings, x) for x in names)
     return False
 
 
