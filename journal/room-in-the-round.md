@@ -45,3 +45,8 @@ A trunk has time for about 150 hops before the downlink, and a mesh is crossed i
 
 `--odd` draws hubs, files, rings and rows, with gateways that die together, ranges, and revisions while a host is cut off. Of the first 19 seeds that were played to their end, none gave a wrong verdict or a hang. Three do not end whole.
 In seed 5, a hub that hears only its gateway never gets its letter. In seeds 22 and 40, a part of the dead gateways' meshes is still out 150 rounds after the last fault, which is not traced. Girders are slow to play, as their gauges jam the fallback until the next schedule, which can take 70 minutes.
+
+## What it costs an ordinary mesh
+
+Three seeds of `traffic` were played for 840 rounds and one of `rough` for 600, with these changes, the mended wake-up and the mended search, and with 0.5.0. Three runs have the same radio bytes and meters, byte for byte.
+The third seed of `traffic` parts in round 144, for a cause that is not traced. Its worst 20 sensors then spend 1,194 µC a round for 1,173, or 1.9% more. Its worst-off lasts 4.73 years for 4.96, and it covers 99.9885% for 99.9915%.
