@@ -92,6 +92,13 @@ class _Left(NamedTuple):
     waivers: int
 
 
+class _Recall(NamedTuple):
+    gone: int
+    notes: int
+    is_before_a_loss: bool = False
+    """Another station has lost its disk since."""
+
+
 class _World(NamedTuple):
     stations: tuple
     log: int
@@ -211,6 +218,8 @@ class Explorer:
     def _lose(self, world, index):
         if len(world.lost) > self.bounds.lost_at_once:
             return
+        if len(self._lost(world)) > self.bounds.lost_at_once:
+            world = world._replace(replaced=world.replaced._replace(is_before_a_loss=True))
         if world.left.wipes:
             yield ("wipe", index), self._after(world.spending("wipes"), index, ("wipe",))
         is_allowed = self.bounds.backups or len(self._lost(world)) <= self.bounds.lost_at_once
@@ -226,7 +235,7 @@ class Explorer:
             return
         for giver, taker in permutations(others):
             waiver = self._waiver(world.stations[giver], gone, self._report(world.stations[taker], giver))
-            after = world._replace(replaced=(gone, waiver.notes)) if waiver.recalled else world
+            after = world._replace(replaced=_Recall(gone, waiver.notes)) if waiver.recalled else world
             yield ("waive", giver, gone), self._after(after, giver, ("waive", waiver))
 
     def _waiver(self, local, gone, report):
@@ -394,9 +403,8 @@ class Explorer:
             return None
         # An operator may replace a station beside one that has lost data, and then only that has the log.
         unsound = lost if len(lost) <= 1 else world.lost
-        sound = [
-            index for index in self._voters(log, bool(world.replaced and world.lost)) if index not in unsound
-        ]
+        is_recalled = bool(world.replaced and world.replaced.is_before_a_loss and world.lost)
+        sound = [index for index in self._voters(log, is_recalled) if index not in unsound]
         holders = sum(holds[index] == len(self._logs[log]) for index in sound)
         if sound and holders < max(2 - len(lost), 1):
             return f"a saved record is on {holders} sound disks of voters"

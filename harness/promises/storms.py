@@ -278,11 +278,15 @@ def _outlive(d, dead, loser):
     """The two must resume without the dead one, unless one of them knows that it has lost data."""
     folders = set()
 
-    def draw():
-        needs, fault = _draw(d, loser)
+    def play(needs, fault):
+        """A fault that is drawn is not played while another holds what it needs."""
         if fault.func is _swap_folders and loser in needs:
             folders.add(fault.args[-1])
-        return draw() if dead in needs else (needs, fault)
+        fault()
+
+    def draw():
+        needs, fault = _draw(d, loser)
+        return draw() if dead in needs else (needs, partial(play, needs, fault))
 
     _overlap(d, draw)
     if folders <= {"old"}:

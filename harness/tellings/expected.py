@@ -46,6 +46,12 @@ class Expected:
                 for each in active
                 if is_restored or each.due in chapter or (each.kind == "drift" and each.due in doubled)
             },
+            "pages for a sensor's own drift": {
+                _subject(each)
+                for each in active
+                if each.kind == "drift"
+                and (is_restored or any(due in chapter for due in (each.due, *each.again)))
+            },
             "absences": set(self._absent(chapter)),
         }
 

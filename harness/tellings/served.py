@@ -48,6 +48,12 @@ class Served:
             if each.resettable and each.kind != "drift"
             for sensor in self._own(each.sensors.names)
         }
+        pages = {
+            subject
+            for kind, names, *_ in rises
+            if kind in ABOUT_READINGS
+            for subject in self._subjects(kind, names)
+        }
         return {
             "alarms": _once(
                 (each.kind, sensor) for each in active for sensor in self._own(each.sensors.names)
@@ -60,12 +66,8 @@ class Served:
             },
             "alarms that are over": {each[:2] for each in over},
             "answers on what is back": over,
-            "pages": {
-                subject
-                for kind, names, *_ in rises
-                if kind in ABOUT_READINGS
-                for subject in self._subjects(kind, names)
-            },
+            "pages": pages,
+            "pages for a sensor's own drift": {each for each in pages if each[0] == "drift"},
             "absences": {
                 (sensor,)
                 for kind, names, *_ in rises

@@ -23,6 +23,7 @@ from oddspan.api.watch import StatusWatch
 PATIENT_LOOKS = 100
 SHOWN_ROWS = 4
 AVAILABILITY = "report's availability"
+OWN_DRIFTS = "pages for a sensor's own drift"
 
 
 class Case(NamedTuple):
@@ -64,9 +65,15 @@ def may_differ(figure, row, telling, served, wanted):
         block = slice(row[1], row[1] + telling.truth.block_rounds)
         if not any(is_on[block].any() for is_on in telling.truth.is_on.values()):
             return True
+    if figure == OWN_DRIFTS:  # A page names the other sensors of its alarm too, which "pages" compares.
+        return row in served[figure]
     is_lacking_drift = figure in ("pages", "rises") and row[0] == "drift" and row in wanted[figure]
     if "small_bounds" in ways and is_lacking_drift and any(each[0] == "drift" for each in served[figure]):
-        return True  # A day's drifts make several alarms, and only one whose sensor doubles rises again.
+        # A day's drifts make several alarms, and only one whose sensor doubles rises again.
+        if figure == "pages":
+            return row not in wanted[OWN_DRIFTS]
+        if row[:3] not in wanted["alarms' times"] and any(x[::2] == row[::2] for x in served[figure]):
+            return True
     if ways & LATE.keys():
         if figure in ("absences", "rises"):  # Such a sensor is unreached, and its pages wait for its records.
             return True

@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from harness.known import known_issue, symptom
 from harness.processes import oddspan
 from harness.sites import edit_site, random_site, with_cells
 from harness.weathered_resets import KINDS, outcomes
@@ -47,9 +48,11 @@ def resettable(cluster):
     return {each["place"]["name"]: each for each in eventually(listed)["alarms"]}
 
 
-@pytest.mark.parametrize("seed", range(6))
-def test_no_damage_is_called_back_and_no_sound_sensor_is_called_damaged(tmp_path, seed):
-    """Each sensor has two twins. The values of half of the sensors are saved only while they are listed."""
+def played_fates(tmp_path, seed):
+    """Each sensor's fate, whether its value from before was saved, and its alarm.
+
+    Each sensor has two twins. The values of half of the sensors are saved only while they are listed.
+    """
     rng, fates = np.random.default_rng(seed), FATES * 4
     channels = {"strain": {"k": 1, "threshold": D}}
     site = random_site(tmp_path / "site", sensors=3 * len(fates), channels=channels)
@@ -66,15 +69,28 @@ def test_no_damage_is_called_back_and_no_sound_sensor_is_called_damaged(tmp_path
             cluster.save(replace(made, revision=cluster.site.revision))
         alarms = resettable(cluster)
     assert len(alarms) == len(fates)
-    for group, fate in enumerate(fates):
-        said, truth = alarms[f"S{3 * group}"]["back"], "back" if fate in SOUND else "not back"
-        is_told = fate == "moves later" or (3 * group in known and fate != "creeps")
+    return [(fate, 3 * group in known, alarms[f"S{3 * group}"]) for group, fate in enumerate(fates)]
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_no_damage_is_called_back_and_no_sound_sensor_is_called_damaged(tmp_path, seed):
+    for group, (fate, is_known, alarm) in enumerate(played_fates(tmp_path, seed)):
+        said, truth = alarm["back"], "back" if fate in SOUND else "not back"
+        is_told = fate == "moves later" or (is_known and fate != "creeps")
         allowed = ["unknown"] if fate == "apart from the start" else [truth] + ["unknown"] * (not is_told)
-        # Without a value from before, a repair reads like a further failure.
-        is_open = (
-            fate == "mended" and not is_told and "or by a repair" in alarms[f"S{3 * group}"]["back_reason"]
-        )
-        assert said in allowed or is_open, (fate, group)
+        if fate == "mended" and not is_known and "or by a repair" in alarm["back_reason"]:
+            allowed.append("not back")  # The next test's known issue.
+        assert said in allowed, (fate, group)
+
+
+@known_issue("without a value from before, a repair reads like a further failure")
+@pytest.mark.parametrize("seed", range(6))
+def test_a_mended_sensor_without_a_value_from_before_is_not_called_damaged(tmp_path, seed):
+    played = played_fates(tmp_path, seed)
+    said = [alarm["back"] for fate, is_known, alarm in played if fate == "mended" and not is_known]
+    assert len(said) == 2
+    with symptom():
+        assert "not back" not in said
 
 
 @pytest.fixture

@@ -722,6 +722,20 @@ def test_two_stations_save_on_though_one_of_them_was_cut_off_until_the_third_die
         assert saves
 
 
+@known_issue("a new station's empty disk counts as a second loss")
+def test_one_lost_disk_before_a_new_station_has_started_needs_no_operator():
+    stations, rounds = saving(leave_out_s=5)
+    stations.retire("c")
+    stations.edit_files("abd")
+    stations.run(20, rounds)
+    assert {*stations.members.stations} == {*"abd"}
+    stations.restore("a")
+    stations.start("a"), stations.start("d")
+    saves = saves_again(stations, rounds, 60)
+    with symptom():
+        assert saves
+
+
 @known_issue("a station that restarts waits for every voter, and the exchange is not saved yet")
 def test_the_two_that_stay_save_on_though_one_restarts_amid_an_exchange():
     stations, rounds = saving(leave_out_s=5)

@@ -120,7 +120,9 @@ def test_in_a_flood_the_list_is_bounded_and_keeps_the_pins_and_the_worst_alarms_
 def test_a_site_sets_the_lists_length_and_the_number_of_neighbours(tmp_path, most, neighbours, sensors):
     site = line_site(tmp_path, watched_sensors=most, watched_neighbours=neighbours)
     witnesses = witnesses_of(site, int(site.channel_of[20])) if most == 100 else []
-    assert sorted(wanted(site, in_alarm(site, {20: 50}), [9]).sensors) == sorted({*sensors, *witnesses})
+    listed = wanted(site, in_alarm(site, {20: 50}), [9]).sensors
+    assert tuple(each for each in listed if each in sensors) == sensors
+    assert sorted(listed) == sorted({*sensors, *witnesses})
 
 
 @pytest.fixture

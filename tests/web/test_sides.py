@@ -122,10 +122,14 @@ def test_a_late_fed_alarms_event_bears_the_time_of_the_fed_sides_last_round(clus
     assert [each["time"] for each in events if each["kind"] == "outlier"] == ["2027-03-02T09:08:00Z"]
 
 
-@pytest.mark.parametrize("minutes", [(0, 20), (25, 40)], ids=["of its readings", "before it was saved"])
-def test_a_report_has_the_alarm_of_a_backlog_from_its_own_date_on(cluster, minutes):
+@pytest.mark.parametrize(
+    ("rounds", "minutes"),
+    [(10, (0, 20)), (25, (0, 20)), (25, (25, 40))],
+    ids=["of all its readings", "of its first readings", "before it was saved"],
+)
+def test_a_report_has_the_alarm_of_a_backlog_from_its_own_date_on(cluster, rounds, minutes):
     save(cluster, False, range(100))
-    save(cluster, True, range(25), DAMAGED)
+    save(cluster, True, range(rounds), DAMAGED)
     text = words(cluster, *map(minute, minutes))
     assert "The gravest is S1" in text and "after its end" not in text
 
