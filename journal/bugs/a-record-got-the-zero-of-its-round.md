@@ -6,8 +6,8 @@
 
 **Cause.** Revisions were assigned by rounds, and a record lies up to half a round from its own.
 
-**Fix.** A record on the other side of a dated revision goes by its own time if its baseline differs, and gives a late verdict under that revision. A fast logger's further records do so as rivals, as a round's extremes have no times. The trials' checker had asked for the round's zero. It now asks for that of the record's time.
+**Fix.** A record on the other side of a dated revision goes by its own time if its baseline differs, and gives a late verdict under that revision. A fast logger's further records at first did so as rivals, which [was wrong](a-new-zero-delayed-a-fast-loggers-overload.md). The trials' checker had asked for the round's zero. It now asks for that of the record's time.
 
-**Cost.** A fast logger gives a late verdict for each such record, in one round for each new zero. The round itself lists the sensor as `unreached` if its own record is such a one.
+**Cost.** The round itself lists the sensor as `unreached` if its own record is such a one.
 
 **Test.** `test_a_record_across_a_revision_from_its_round_has_the_zero_of_its_own_time`.

@@ -8,6 +8,6 @@
 
 **Fix.** The digest of a verdict with `rivals` covers its values. Covering the `rivals` themselves failed: with `save_values = false`, a forgotten record's repeat was then saved again.
 
-**Cost.** While stations of 0.5.0 run beside later ones, such a verdict can be saved twice, under each digest.
+**Cost.** At first, [an upgrade saved such a verdict twice](an-upgrade-saved-late-verdicts-twice.md).
 
 **Test.** `test_a_second_record_is_saved_though_it_changes_no_list`.

@@ -189,3 +189,38 @@ def test_an_overload_in_a_first_backlog_excuses_no_outage_that_has_ended(begin, 
     )
     gap = bench.run()[3]
     assert (gap.unreached, gap.awaited) == ([(4, 8)], [(6, 8)])
+
+
+def regauged(begin, path, tmp_path, revision_s, overload_s=None):
+    """A logger at 1 Hz is read as it writes, until 2 s after its overload."""
+    more = "low = 100\nhigh = 800"
+    bench, logger = begin(more=more, columns={"zero": 0})
+    append(path, "time,H1\n")
+    for at_s in range(overload_s + 3 if overload_s else 100):
+        if at_s == revision_s:
+            bench.now_s -= 0.5
+            bench.revise(wired_site(tmp_path / "revised", more=more, columns={"zero": 2000}), dated=True)
+            bench.now_s += 0.5
+        value = (950 if at_s == overload_s else 600 + at_s / 10) + 2000 * (at_s >= revision_s)
+        append(path, f"{logger.stamp(at_s / 30)},{value}\n")
+        bench.run()
+        bench.save()
+        bench.now_s += 1
+    return bench
+
+
+@pytest.mark.parametrize(("revision_s", "overload_s"), [(33, 42), (52, 55), (52, 63)])
+def test_a_fast_logger_s_overload_beside_a_new_zero_is_judged_at_once(
+    begin, path, tmp_path, revision_s, overload_s
+):
+    bench = regauged(begin, path, tmp_path, revision_s, overload_s)
+    assert 950 in {x for each, _ in bench.saved for x in readings(each)} and len(bench.saved) < 6
+
+
+@pytest.mark.parametrize("revision_s", [33, 52])
+def test_a_fast_logger_s_sound_records_give_no_peak_under_a_new_zero(begin, path, tmp_path, revision_s):
+    bench = regauged(begin, path, tmp_path, revision_s)
+    bench.run(100)
+    bench.save()
+    found = [x for each, _ in bench.saved for x in readings(each)]
+    assert 600 <= min(found) < max(found) <= 610 and len(found) < 7

@@ -248,13 +248,14 @@ def test_a_record_across_a_revision_from_its_round_has_the_zero_of_its_own_time(
     bench.run(revision_s)
     bench.revise(wired_site(tmp_path / "revised", more=more, columns={"zero": 2000}), dated=True)
     bench.now_s += 30
-    values = {at_s: 600 for at_s in range(30, 61, 3) if is_fast} | {record_s: 601}
+    own = 1001 if is_fast else 601  # A fast logger's further record is saved only as a peak.
+    values = {at_s: 600 for at_s in range(30, 61, 3) if is_fast} | {record_s: own}
     for at_s, value in sorted(values.items()):
         append(path, f"{logger.stamp(at_s / 30)},{value + 2000 * (at_s > revision_s)}\n")
     for _ in range(12):
         bench.run(20)
         bench.save()
-    assert {x for each, _ in bench.saved for x in readings(each)} == {600, 601}
+    assert {x for each, _ in bench.saved for x in readings(each)} == {600, own}
 
 
 def test_an_added_gauge_s_first_records_keep_its_first_zero_though_its_last_was_saved_first(

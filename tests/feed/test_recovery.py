@@ -4,11 +4,14 @@ import re
 import shutil
 
 import pytest
+from msgspec import structs
 
 from harness.feeds import Bench, Logger, append, readings, wired_site
 from harness.known import known_issue, symptom
 from oddspan.errors import UserError
 from oddspan.feed import cells, reports
+from oddspan.log.decision import Decision
+from oddspan.log.late import verdict_digest
 from oddspan.log.values import values_of
 from oddspan.site.load import load_site
 
@@ -927,3 +930,15 @@ def test_a_replaced_gauge_is_not_judged_under_the_old_zero_though_its_logger_s_c
     judged = [*map(readings, saved(bench))]
     with symptom():
         assert logger.values(12) not in judged
+
+
+def test_a_second_record_from_a_feed_of_0_5_0_has_that_release_s_digest(begin, path):
+    bench, logger = begin(at=3)
+    for value in 600, 601:
+        append(path, f"time,H1\n{logger.stamp(0)},{value}\n{logger.stamp(1)},600\n")
+        bench.run(200)
+        bench.save()
+    (late,) = bench.late
+    old = Decision.decode(structs.replace(late, by_values=False).encode())
+    assert old.rivals and old.values and Decision.decode(late.encode()).by_values
+    assert verdict_digest(late) != verdict_digest(old) == verdict_digest(structs.replace(old, values=b""))

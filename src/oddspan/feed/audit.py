@@ -128,7 +128,8 @@ def _end(spool: FeedSpool, cells: RoundRecords, last: Saved | None) -> None:
         row = packed(cells.load(place).unheard & ~cells.unpacked(bits)), place
         db.execute("UPDATE rounds SET unheard = ? WHERE place = ?", row)
     unsaved = "came_s IS NULL AND coalesce(verdict, x'') NOT IN (SELECT verdict FROM logged_late)"
-    db.execute(f"UPDATE rivals SET came_s = 0 WHERE {unsaved}")
+    for table in "rivals", "far_peaks":
+        db.execute(f"UPDATE {table} SET came_s = 0 WHERE {unsaved}")
     lost = "FROM peak_verdicts WHERE verdict NOT IN (SELECT verdict FROM logged_late)"
     db.execute(f"UPDATE peaks SET came_s = 0, shown = x'' WHERE place IN (SELECT place {lost})")
     db.execute(f"DELETE {lost}")

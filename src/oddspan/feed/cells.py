@@ -191,23 +191,30 @@ class RoundRecords:
     ) -> None:
         """`before` has the record that each arrival's cell had, which may have lost its round to it.
 
-        Extremes are judged as their round's own record is, so one that goes by another revision is a rival.
+        Extremes are judged as their round's own record is, so one that goes by another revision is *far*. So
+        are those that a record leaves behind, if it gives way to one of another revision.
         """
         taken, places = came.cells_in(rounds, Layer.READINGS), np.array([x.place for x in rounds])[came.rows]
+        db, per_kelvin = self._spool.db, self._per_kelvin
         for records in before, came.new:
             gaps = np.abs(records["value"] - taken["value"])
-            has_own_warmth = (self._per_kelvin[came.sensors] != 0) & ~np.isnan(records["celsius"])
-            left = (gaps > 0) | ((gaps == 0) & has_own_warmth & (records["offset_s"] != taken["offset_s"]))
-            whose = places[left], came.sensors[left]
-            ours, theirs = (takers(*whose, x["label"][left], x["offset_s"][left]) for x in (records, taken))
-            apart = np.zeros_like(left)
-            apart[left] = ours != theirs
-            for place, own in came.by_round(rounds, apart):
-                rivals.keep(self._spool.db, Layer.READINGS, place, came.sensors[own], records[own], now_s)
-            for place, own in came.by_round(rounds, left & ~apart):
-                extremes.widen(
-                    self._spool.db, place, self._per_kelvin, came.sensors[own], records[own], now_s
-                )
+            left = (gaps > 0) | ((gaps == 0) & (records["offset_s"] != taken["offset_s"]))
+            whose, ours, theirs = (places[left], came.sensors[left]), *np.zeros((2, len(left)), np.int64)
+            ours[left], theirs[left] = (
+                takers(*whose, x["label"][left], x["offset_s"][left]) for x in (records, taken)
+            )
+            for place, own in came.by_round(rounds, ours != theirs):
+                columns, far, revisions = came.sensors[own], records[own], ours[own]
+                if records is before:
+                    far = np.array([far] * 3)
+                    far["value"][1:], far["celsius"][1:] = extremes.take_out(db, place, self.width, columns)
+                    columns, far, revisions = np.tile(columns, 3), far.ravel(), np.tile(revisions, 3)
+                waits = (revisions < 0) & ~np.isnan(far["value"])  # No revision takes these yet.
+                rivals.keep(db, Layer.READINGS, place, columns[waits], far[waits], now_s)
+                extremes.keep_far(db, place, per_kelvin, columns, far, revisions, now_s)
+            has_own_warmth = (per_kelvin[came.sensors] != 0) & ~np.isnan(records["celsius"])
+            for place, own in came.by_round(rounds, left & (ours == theirs) & ((gaps > 0) | has_own_warmth)):
+                extremes.widen(db, place, per_kelvin, came.sensors[own], records[own], now_s)
 
     def _keep_blanked(self, taken: Taken, places: NDArray[np.int64]) -> None:
         """Until a round is judged, a further revision may yet become its own."""
@@ -323,6 +330,7 @@ class RoundRecords:
         sql += " AND opened_s IS NULL AND place NOT IN (SELECT place FROM unlisted)"
         sql += " AND place NOT IN (SELECT place FROM rivals INDEXED BY waiting WHERE came_s IS NOT NULL)"
         tables = ["rivals WHERE came_s IS NULL AND", "spares WHERE", "blanks WHERE"]
+        tables += ["far_peaks WHERE came_s IS NULL AND"]
         peaks = "peaks INDEXED BY with_extremes"
         spent = "WHERE extremes != x'' AND came_s IS NULL AND place NOT IN (SELECT place FROM unlisted) AND"
         tables += [f"{peaks} {spent} run = x'' AND"]

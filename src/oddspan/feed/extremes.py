@@ -1,7 +1,7 @@
 """Each sensor's lowest and highest value among the records that their round has not taken.
 
-They are raw, as the round's own records are. Each keeps the temperature that came with it. One that had none
-goes by its round's, whenever that comes.
+They are raw, and go by the baseline of the round's own record. Each keeps the temperature that came with it.
+One that had none goes by its round's, whenever that comes.
 """
 
 import sqlite3
@@ -31,6 +31,38 @@ def extremes_at(db: sqlite3.Connection, place: int, width: int) -> tuple[Sides, 
     """The values, and their own temperatures."""
     row = db.execute("SELECT extremes, celsius FROM peaks WHERE place = ?", (place,)).fetchone() or (b"", b"")
     return unpack_sides(row[0], width), unpack_sides(row[1], width)
+
+
+def take_out(
+    db: sqlite3.Connection, place: int, width: int, columns: NDArray[np.int64]
+) -> tuple[Sides, Sides]:
+    """Those of these columns, which then have none."""
+    values, celsius = extremes_at(db, place, width)
+    found = values[:, columns], celsius[:, columns]
+    values[:, columns] = celsius[:, columns] = np.nan
+    row = pack_sides(values), pack_sides(celsius), place
+    db.execute("UPDATE peaks SET extremes = ?, celsius = ? WHERE place = ?", row)
+    return found
+
+
+def keep_far(
+    db: sqlite3.Connection,
+    place: int,
+    per_kelvin: NDArray[np.float64],
+    columns: NDArray[np.int64],
+    records: NDArray[np.void],
+    revisions: NDArray[np.int64],
+    now_s: float,
+) -> None:
+    """Each sensor's lowest and highest under each of their `revisions`, for `far_peaks.py`."""
+    own = np.flatnonzero((revisions >= 0) & ~np.isnan(records["value"]))
+    ranks = records["value"] - per_kelvin[columns] * np.nan_to_num(records["celsius"])
+    groups = (revisions * len(per_kelvin) + columns) * 2 + np.isnan(records["celsius"])
+    own = own[np.lexsort((ranks[own], groups[own]))]
+    own = own[(np.diff(groups[own], prepend=-1) != 0) | (np.diff(groups[own], append=-1) != 0)]
+    fields = (records[each][own].tolist() for each in ("offset_s", "value", "label", "celsius"))
+    rows = ((place, *each, now_s) for each in zip(columns[own].tolist(), *fields, strict=True))
+    db.executemany("INSERT OR IGNORE INTO far_peaks VALUES (?, ?, ?, ?, ?, ?, ?, NULL)", rows)
 
 
 def widen(

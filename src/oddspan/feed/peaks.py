@@ -19,6 +19,7 @@ from numpy.typing import NDArray
 
 from oddspan.feed.cells import OpenRound, RoundRecords
 from oddspan.feed.extremes import Sides, extremes_at, pack_sides, unpack_sides
+from oddspan.feed.far_peaks import FarPeaks
 from oddspan.feed.revision_intervals import Gauging, RevisionIntervals
 from oddspan.feed.spool import FeedSpool
 from oddspan.log.decision import Decision
@@ -41,6 +42,7 @@ class LimitWatch:
         self._cells = cells
         self._intervals = intervals
         self._usual_s = usual_s
+        self._far = FarPeaks(spool, cells, intervals, usual_s)
         self._due_s: dict[int, float] = {}
         """By place, when each open round with a record beyond a limit stops waiting."""
         self._urged: dict[tuple[int, bool], set[tuple[int, int, int]]] = {}
@@ -55,7 +57,7 @@ class LimitWatch:
             cells.stirred.remove(place)
             if self._intervals.at(place).has_limits and (this := cells.load(place)).opened_s is not None:
                 passed = self._passed(this) & ~this.covered
-                if self._is_urgent(place, passed, False):
+                if self._is_urgent(place, passed, False) or self._far.is_urgent(place):
                     self._due_s[place] = 0
                 elif passed.any():
                     since_s = max(cells.time_us(place) / SECOND_US, min(this.opened_s, now_s))
@@ -78,7 +80,8 @@ class LimitWatch:
         """`send` returns the verdict's digest. Returns whether it has dealt with any round's peaks."""
         sql = "SELECT place, came_s FROM peaks INDEXED BY unshown WHERE came_s IS NOT NULL AND place < ?"
         rows = self._db.execute(f"{sql} ORDER BY place LIMIT ?", (head, most)).fetchall()
-        return any([self._judge(place, 0 <= now_s - came_s < self._usual_s, send) for place, came_s in rows])
+        done = [self._judge(place, 0 <= now_s - came_s < self._usual_s, send) for place, came_s in rows]
+        return self._far.judge(head, now_s, most, send) or any(done)
 
     def _judge(self, place: int, may_wait: bool, send: Callable[[int, Decision], bytes]) -> bool:
         this, (shown, _), verdicts = self._cells.load(place), self._kept(place), list[Decision]()

@@ -94,6 +94,14 @@ class Gauging:
             steps = np.where(np.isnan(steps), to_steps(this.recalled, 0, self._resolutions), steps)
         return np.where(self.in_use, steps, np.nan)
 
+    def steps_of(
+        self, columns: Ints, values: NDArray[np.float64], celsius: NDArray[np.float64]
+    ) -> NDArray[np.float64]:
+        """Of single records."""
+        values = in_range(values, self.site.channels, self.channels[columns])
+        baseline = baselines(self._zeros[columns], self.per_kelvin[columns], celsius)
+        return to_steps(values, baseline, self._resolutions[columns])
+
     def differing(self, this: OpenRound) -> Chosen:
         """The round's doubted readings, but for those that are known to be the saved ones."""
         if this.recalled is None:
@@ -168,6 +176,9 @@ class RevisionIntervals:
 
     def at(self, place: int) -> Gauging:
         return self._gauging(self._number(place))
+
+    def under(self, revision: int) -> Gauging:
+        return self._gauging(revision)
 
     def revisions(self, times: Times) -> Ints:
         """Of the rounds to which records of these times belong."""

@@ -355,7 +355,7 @@ class Rounds:
             after = tuple(sorted(each for each in state.known if each.clock not in (name.clock, state.name)))
         time_ms = self.cells.time_us(place) // 1000
         named = structs.replace(decision, round=name.tick, clock=name.clock, after=after, time_ms=time_ms)
-        named = structs.replace(named, fed=self._site.is_fed_side)
+        named = structs.replace(named, fed=self._site.is_fed_side, by_values=bool(named.rivals))
         row = state.serial, place, self.intervals.digests[named.revision], named.encode()
         self._spool.db.execute("INSERT INTO outbox VALUES (?, ?, ?, ?)", row)
         state.serial += 1

@@ -142,6 +142,13 @@ STEPS: Final = (
     ALTER TABLE rivals ADD offset_s REAL;
     ALTER TABLE peaks ADD celsius BLOB DEFAULT x'';
     """,
+    """
+    CREATE TABLE far_peaks (
+        place INTEGER, sensor INTEGER, offset_s REAL, value REAL, label INTEGER, celsius REAL, came_s REAL,
+        verdict BLOB, UNIQUE (place, sensor, offset_s, value)
+    );
+    CREATE INDEX unshown_far ON far_peaks (place) WHERE came_s IS NOT NULL;
+    """,
 )
 """Each leads from the version before to its own. 0.4.0 took one, 0.4.1 eleven, and 0.5.0 fourteen.
 

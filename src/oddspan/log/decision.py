@@ -135,6 +135,8 @@ class Decision(Struct, frozen=True):
     """It is of the fed channels beside a mesh, and says nothing of the others."""
     in_turn: bool = False
     """And it is the feed's own round of its time, not a late verdict."""
+    by_values: bool = False
+    """With `rivals`: its values count in its digest. A feed of 0.5.0 never says so."""
 
     @property
     def tick(self) -> int:
@@ -213,8 +215,10 @@ class Decision(Struct, frozen=True):
             out.number(each.summary_bytes, 8)
         if self.rivals or self.awaited:
             _write_ranges(out, self.rivals)
-        if self.awaited:
+        if self.awaited or (self.rivals and self.by_values):
             _write_ranges(out, self.awaited)
+        if self.rivals and self.by_values:
+            out.fixed(1, 8)
         return dated(out.to_bytes(), self.time_ms)
 
     @staticmethod
@@ -273,7 +277,8 @@ class Decision(Struct, frozen=True):
         if flags & _RIVALS:
             rivals = _read_ranges(source)
             awaited = _read_ranges(source) if source.bits_left() >= 8 else []  # Any range takes over a byte.
-            decision = structs.replace(decision, rivals=rivals, awaited=awaited)
+            by_values = source.bits_left() >= 8 and source.fixed(8) == 1
+            decision = structs.replace(decision, rivals=rivals, awaited=awaited, by_values=by_values)
         return decision
 
 

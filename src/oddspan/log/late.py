@@ -26,7 +26,8 @@ class _Late(Struct, frozen=True, array_like=True, tag="late"):
 def verdict_digest(decision: Decision) -> bytes:
     """Of its name and of what it says of the sensors. It leaves out who judged it, when and how.
 
-    Only with `rivals` do its values count, as a second record may change nothing else.
+    A second record may change nothing but its values. Those count only if its feed says so, as the stations
+    of two releases must give one digest to a verdict of the earlier.
     """
     verdict = decision.opened()
     essence = structs.replace(
@@ -41,7 +42,7 @@ def verdict_digest(decision: Decision) -> bytes:
         lines=[],
         rivals=[],
         awaited=[],
-        values=verdict.values if verdict.rivals else b"",
+        values=verdict.values if verdict.by_values else b"",
         earlier=[],
         after=(),
         bookmark=b"",
