@@ -16,7 +16,7 @@ A station can ask its log. A host, a feed or a gateway has none.
 
 A station keeps a former one while its log has it as a member. A peer without a log keeps it unless two stations that stay are connected, which could remove it,
 or every listed station is connected and the former one is not, as after `promote`. Each then waits 30 s more, in which a removed station learns that it was removed.
-Without that it would go on judging as a lone station. The 30 s were not tuned.
+Without that it would go on judging as a lone station. The 30 s were not tuned. A station [does not wait](bugs/station-relisted-as-a-copy-was-not-dialled.md) for one that is away and listed as a copy.
 
 A station also writes the addresses to `stations.json`, or its next start would make the bad file strike after all.
 

@@ -82,3 +82,14 @@ def test_a_station_keeps_every_member_in_its_place_over_a_restart_until_the_log_
     members = "ac"
     contacts.take(file("ac", copies="b"), "abc", 3 + 2 * LINGER_S)
     assert contacts.cluster == file("ac", copies="b")
+
+
+@pytest.mark.parametrize(
+    ("members", "up", "stations"), [("bc", "c", "bc"), ("abc", "c", "abc"), ("bc", "ac", "abc")]
+)
+def test_a_removed_station_that_is_away_is_dialled_as_a_copy_at_once(tmp_path, members, up, stations):
+    """On an empty folder it does not know that it came first, and waits to be dialled."""
+    contacts = MemberContacts(file("abc"), tmp_path / "memory", members.__contains__, lambda listed: None)
+    for now_s in 0, 1:
+        contacts.take(file("bc", copies="a"), up, now_s)
+    assert contacts.cluster == file(stations, copies="" if "a" in stations else "a")

@@ -59,7 +59,7 @@ class Contacts:
             if each.name in names:
                 place = names.index(each.name) + 1
             elif now_s - self._needed_s.setdefault(each.name, now_s) < LINGER_S and (
-                each.address not in taken_over or each.name in up
+                each.name in up or not (each.address in taken_over or self._is_a_copy_now(each.name))
             ):
                 stations.insert(place, each)  # In its old order, which says who dials whom.
                 place += 1
@@ -72,6 +72,10 @@ class Contacts:
         listed = self.listed.station_names
         can_remove = sum(name in up and name in self._before for name in listed) > 1
         return not can_remove and (former in up or not all(name in up for name in listed))
+
+    def _is_a_copy_now(self, former: str) -> bool:
+        """Then it is reached as a copy, which may not know its old place. Only a log can tell."""
+        return False
 
     def _tell(self) -> None:
         listed = self.listed
@@ -116,6 +120,9 @@ class MemberContacts(Contacts):
 
     def _needs(self, former: str, up: Collection[str]) -> bool:
         return self._is_member(former)
+
+    def _is_a_copy_now(self, former: str) -> bool:
+        return former in self.listed.copy_names and not self._is_member(former)
 
     def _mistake(self) -> str | None:
         return self._objection(self.listed.station_names)
