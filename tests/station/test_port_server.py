@@ -7,8 +7,10 @@ from msgspec import structs
 from harness.sites import random_site
 from harness.station.port import ROUND, answer, connect, port_server_for, tell
 from oddspan.errors import DecodeError
+from oddspan.log.status import ReplicaStatus
 from oddspan.net.config import Cluster, Hosts, Station
 from oddspan.net.transport import HOSTS_PER_S, beats_of
+from oddspan.protocol.downloads import Waiting
 from oddspan.protocol.health import Gauge
 from oddspan.protocol.hostlink import HostToStation, Outage
 from oddspan.settings.schema import Bridge
@@ -177,6 +179,22 @@ def test_hosts_that_are_ahead_of_a_restored_log_are_started_only_once_they_know_
     assert start_told(port_server, 60, last_loss=0) is None
     tell(port_server, 0, 61, 0, running=False, last_loss=55)
     assert tell(port_server, 1, 61, 0, running=False, last_loss=55)[0][1].clock == 3 * ROUND
+
+
+def test_so_are_hosts_that_know_of_a_loss_which_the_backup_has_forgotten(port_server):
+    port_server.log_view = port_server.log_view._replace(saved=3, last_loss=55, earlier_losses=(0,))
+    port_server.lead(4, 3)
+    assert start_told(port_server, 60, last_loss=77) is None
+    tell(port_server, 0, 61, 0, running=False, last_loss=55)
+    assert tell(port_server, 1, 61, 0, running=False, last_loss=55)[0][1].clock == 3 * ROUND
+
+
+@pytest.mark.parametrize(("heard", "unbegun"), [(0, 0), (77, 0), (55, 8), (None, 8)])
+def test_no_file_is_placed_behind_rounds_that_a_restore_has_undone(port_server, heard, unbegun):
+    port_server.log_view = port_server.log_view._replace(saved=3, last_loss=55, earlier_losses=(0,))
+    tell(port_server, 0, 60, 7 * ROUND + 9, running=False, last_loss=heard, download=Waiting())
+    port_server.placer.follow(None, ReplicaStatus("a", rounds=0, notes=-1))
+    assert port_server.placer.end_for(0).unbegun == unbegun
 
 
 def test_a_returning_host_joins_the_running_ones_in_mid_round(port_server):

@@ -501,7 +501,7 @@ class Clock:
         """
         peers, end = self._peers, self.next_tick * self.round_slots
         ahead = (peers.last[peer] for peer, slot in peers.ready.items() if slot > end)
-        return log_view.outdated or any(report.last_loss in log_view.earlier_losses for report in ahead)
+        return log_view.outdated or any(log_view.has_untold_loss(report.last_loss) for report in ahead)
 
     def _can_replay(self, unbegun_slot: int) -> bool:
         """Whether all hosts can go back to a begun round that has neither a verdict nor an Answer here."""

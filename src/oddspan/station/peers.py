@@ -44,6 +44,13 @@ class LogView(NamedTuple):
     """When the log was made."""
     last_fed: Saved | None = None
 
+    def has_untold_loss(self, heard: int | None) -> bool:
+        """Whether a host that has `heard` this mark has yet to hear that of the last loss.
+
+        Its mark need not be among the `earlier_losses`, since a backup knows none that came after it.
+        """
+        return bool(self.last_loss) and heard not in (None, self.last_loss)
+
 
 class Arrival(NamedTuple):
     report: GatewayToStation

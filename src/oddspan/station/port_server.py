@@ -233,7 +233,7 @@ class PortServer:
     def _holds_back(self, host: int, report: HostToStation, logged: bool) -> bool:
         """It does if the host's readings file is not placed. The host needs the revisions to tell."""
         # Once it hears of a restore, a host that waits will go back to the log's end.
-        undone = not report.running and report.last_loss in self.log_view.earlier_losses
+        undone = not report.running and self.log_view.has_untold_loss(report.last_loss)
         unbegun = 0 if undone else -(-report.slot // self._round_slots)
         plays = self.placer.hear(host, report.download, unbegun, logged)
         self._follow_placing()
