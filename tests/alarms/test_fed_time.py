@@ -242,3 +242,21 @@ def test_works_on_a_fed_region_excuse_a_mesh_sensor_that_a_revision_puts_there(t
     with closing(indexed(log)) as index:
         (rise,) = (each.event for each in index.events(0, 9) if hasattr(each, "event"))
     assert rise.round > 70
+
+
+def test_one_shelving_of_both_sides_tells_each_alarm_its_own_end(tmp_path):
+    with served(two_sided(tmp_path / "site"), tmp_path) as cluster:
+        story, url = Story(cluster, -YEAR_MS), cluster.urls[0]
+        story.play(3, damaged(-100))
+        for tick in range(13, 16):
+            made = verdict(cluster.site, False, tick, damaged(-100))
+            cluster.save(structs.replace(made, time_ms=made.time_ms - YEAR_MS))
+        names = tuple(each["id"] for each in answered(f"{url}/api/alarms")["alarms"])
+        story.act(Act(b"1", names, "", "", lasts_ms=10 * STEP_MS))
+        eventually(lambda: set(states(url).values()) == {"shelved"})
+        alarms = answered(f"{url}/api/alarms")["alarms"]
+        events = answered(f"{url}/api/events")
+    ends = {each["id"]: each["shelved"]["until"] for each in alarms}
+    assert len({*ends.values()}) == 2
+    assert {each["id"]: each["actions"][-1]["until"] for each in alarms} == ends
+    assert {each["alarm"]: each["action"]["until"] for each in events if each["action"]} == ends

@@ -10,7 +10,7 @@ from typing import Any, Final, NamedTuple
 import msgspec
 from msgspec import Struct, field
 
-from oddspan.alarms.events import StoredAction, StoredAlarm, StoredEvent
+from oddspan.alarms.events import BY_FED_TIME, StoredAction, StoredAlarm, StoredEvent
 from oddspan.alarms.findings import LogPosition, WorksEvent
 from oddspan.alarms.judge import ChargeReport, JudgeState, Planned, Unsaved
 from oddspan.alarms.limits import Incident
@@ -383,20 +383,27 @@ class Episodes:
         panel = self.memory.panel
         as_converted = panel.tracker.rounds == self.memory.converted_rounds and not panel.fed
         wanting = panel.wanting()
-        actions = """SELECT act FROM events WHERE alarm = ? AND act NOT NULL AND change != 'cleared'
+        actions = """SELECT act, body FROM events WHERE alarm = ? AND act NOT NULL AND change != 'cleared'
             ORDER BY number DESC LIMIT ?"""
         for (body,) in tables.execute(f"SELECT body FROM alarms WHERE {clauses}", bindings):
             alarm = _ALARM.decode(body) if as_converted else panel.now(_ALARM.decode(body))
             name, active, shelf = alarm.origin.alarm, alarm.cleared is None, alarm.shelf
+            acts = tables.execute(actions, (alarm.id, SHOWN_ACTIONS)).fetchall()[::-1]
             yield Episode(
                 alarm,
                 wanting.get(name, []) if active and name.kind not in LATCHED else alarm.last_rise.sensors,
                 None if alarm.acknowledged is None else self._deed(alarm.acknowledged),
                 None if shelf is None else self._deed(shelf.act)._replace(shelf=shelf),
-                [self._deed(act) for (act,) in tables.execute(actions, (alarm.id, SHOWN_ACTIONS))][::-1],
+                [self._deed_in(act, _EVENT.decode(event)) for act, event in acts],
                 self.site.revision if active else alarm.origin.revision,
                 panel.tracker_of(alarm.id).limits.incidents.get(alarm.id) if active else None,
             )
+
+    def _deed_in(self, act: int, event: StoredEvent) -> StoredAction:
+        """An action on both sides bears the mesh's shelf, and has given the fed side's alarms another."""
+        deed, shelf = self._deed(act), event.alarm.shelf
+        is_fed = shelf and (shelf.act, shelf.until_round) == (act, BY_FED_TIME)
+        return deed._replace(shelf=shelf) if is_fed else deed
 
     def _happenings(
         self, tables: sqlite3.Connection, clauses: str, **bindings: Any
@@ -404,7 +411,8 @@ class Episodes:
         query = f"SELECT number, act, change, body FROM events WHERE {clauses}"
         for number, act, change, body in tables.execute(query, bindings):
             if change:
-                yield NumberedEvent(number, _EVENT.decode(body), None if act is None else self._deed(act))
+                event = _EVENT.decode(body)
+                yield NumberedEvent(number, event, None if act is None else self._deed_in(act, event))
             else:
                 round, revision, works, booking, _ = _WORKS.decode(body)
                 yield NumberedWorksEvent(number, round, works, booking, self._deed(act), revision)
