@@ -12,6 +12,7 @@ import numpy as np
 import pytest
 from msgspec import msgpack
 
+from harness.known import known_issue, symptom
 from harness.side_trials import two_sided, verdict
 from harness.web import pagers
 from harness.web.alarms import history_to_lend, withheld
@@ -346,3 +347,13 @@ def test_it_pages_no_id_that_the_log_gives_to_other_sensors(tmp_path, slow_rules
     assert [each.alarm.same_as for each in events if each.alarm.id == str(page.rise.alarm)] == [
         "unreached-0.1"
     ]
+
+
+@known_issue("what was passed over is judged oldest first, and the gap that is left counts as unknown")
+def test_a_blip_that_it_had_passed_over_does_not_add_to_one_in_its_last_sample(tmp_path, slow_rules):
+    log = Log(site := two_sided(tmp_path))
+    for tick in range(60):
+        log.save(verdict(site, False, tick, [400 if tick in (0, 1, 54, 55) else 600, *SOUND[1:]]))
+    changes = told(fallback_of(backend := FakeBackend(log), LogLength(0, 0)), backend, is_stuck=True)
+    with symptom():
+        assert not changes
