@@ -106,3 +106,13 @@ The third row stays open: such a sensor reads like a sound one, and only the arc
 - A flood without baselines is `unknown`, where an unmoved sensor was `back`. So is an alarm that rose under 0.5.0, unless it has a baseline.
 - A repaired sensor that has no value from before is `not back`, where it was `unknown`, as a further failure reads the same.
 - An alarm needs nine values, so the turns of a large flood on a mesh take about three times as long.
+
+### Witnesses were taken off the mesh
+
+The figures above are with witnesses on a mesh too. They cost more than was foreseen. On one seed of `field` the worst-off life fell from 5.15 to 4.78 years, and a round of a small bridge
+passed a fifth of raw. Their bytes also changed the course of every mesh that has an alarm, so that seven cases of the mesh's fault tests failed or passed anew. Making them wait for the
+next watch list cured only the bytes of one round.
+
+So only wired sensors are watched as witnesses. On a mesh the rule uses those whose values happen to be saved. Of the 32 stories in the tests, none then calls damage `back`, and all floods
+clear as before. In the two of repairs on a mesh without baselines, the mended sensors are `unknown` or `not back`, which is a known issue. The long runs above were not repeated.
+[The patch](patches/witnesses-on-a-mesh.patch) puts them back, and should be scored on whole days first.

@@ -11,7 +11,6 @@ from harness.station.rounds import EACH, STEPS, paced, three_gateways
 from harness.web.fake import decide
 from oddspan.alarms.rules import Tracker
 from oddspan.alarms.watched import WORST_ALARMS, wanted
-from oddspan.alarms.witnesses import witnesses_of
 from oddspan.api.backend import Wanted
 from oddspan.detect.query import Query
 from oddspan.log.decision import Decision, members
@@ -49,7 +48,6 @@ def test_an_alarms_sensor_and_its_neighbours_have_exact_values_even_deep_in_the_
     site = random_site(tmp_path, sensors=SENSORS, readings=readings, channels=CHANNELS)
     places = site.positions(np.arange(0, SENSORS, 2))
     group = 2 * np.argsort(np.linalg.norm(places - places[CRACKED // 2], axis=1))[:4]
-    group = {*group, *witnesses_of(site, 0)}
     decisions = played(site).decisions
     assert not values_of(decisions[CRACK_ROUND - 1])
     for decision in decisions[CRACK_ROUND + site.alarms.on_rounds :]:
@@ -119,10 +117,7 @@ def test_in_a_flood_the_list_is_bounded_and_keeps_the_pins_and_the_worst_alarms_
 )
 def test_a_site_sets_the_lists_length_and_the_number_of_neighbours(tmp_path, most, neighbours, sensors):
     site = line_site(tmp_path, watched_sensors=most, watched_neighbours=neighbours)
-    witnesses = witnesses_of(site, int(site.channel_of[20])) if most == 100 else []
-    listed = wanted(site, in_alarm(site, {20: 50}), [9]).sensors
-    assert tuple(each for each in listed if each in sensors) == sensors
-    assert sorted(listed) == sorted({*sensors, *witnesses})
+    assert wanted(site, in_alarm(site, {20: 50}), [9]).sensors == sensors
 
 
 @pytest.fixture

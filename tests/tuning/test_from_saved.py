@@ -3,11 +3,16 @@
 import numpy as np
 import pytest
 
+from harness.archives import save_medians
+from harness.side_trials import START_MS, two_sided, verdict
 from harness.sites import edit_site, with_cells
 from harness.warm_hangers import Hangers
+from harness.web.fake import served
 from oddspan import Results, UserError
 from oddspan.cli import calibration, tuning
+from oddspan.cli.archived import SavedPeriod
 from oddspan.launch.backtest import backtest
+from oddspan.protocol.medians import BLOCK_MS, MedianBatch, MedianRow
 from oddspan.site.load import load_site
 
 SENSORS, DAY_ROUNDS, ROUNDS = 60, 720, 2016
@@ -133,3 +138,19 @@ def test_the_archive_is_fitted_again_once_the_learned_lines_are_in_force(tmp_pat
     source, mesh = played(hangers, tmp_path)
     calibration.calibrate(mesh, mesh / "sensors.csv", source=source)
     assert ("Fitted to the archive's medians" in capsys.readouterr().out) == in_force
+
+
+def test_a_fed_gauges_medians_count_from_its_own_sides_first_round_under_a_new_zero(tmp_path):
+    """The mesh has saved no round under that revision."""
+    sound, first = np.full(9, 600.0), START_MS // BLOCK_MS
+    with served(two_sided(tmp_path / "site"), tmp_path) as cluster:
+        cluster.save(verdict(cluster.site, False, 0, sound))
+        for tick in 0, 120, 240, 360:
+            if tick == 240:
+                cluster.edit(sensors=with_cells("zero", S1=100))
+            cluster.save_late(verdict(cluster.site, True, tick, sound))
+        rows = [MedianRow(1, first + n, value, None, 1, 0) for n, value in enumerate([600, 600, 600, 700])]
+        save_medians(cluster, [MedianBatch(rows)])
+        period = SavedPeriod(Results(cluster.urls[0]), cluster.site, None, None)
+        values = period.medians([1]).values[:, 0]
+    assert values.tolist() == [700]

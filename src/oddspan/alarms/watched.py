@@ -62,10 +62,12 @@ def wanted(site: Site, tracker: Tracker, pins: Iterable[int]) -> Wanted:
 
 
 def witnesses_for(site: Site, tracker: Tracker) -> list[int]:
-    """Of the channels that have an outlier's alarm. Where room is short, each has an equal share of it."""
-    channels = {
-        int(site.channel_of[sensor]) for sensor in tracker.outliers.cases if is_among(sensor, site.measuring)
-    }
+    """Of the channels that have an outlier's alarm. Where room is short, each has an equal share of it.
+
+    A mesh watches none. They would cost its batteries, as journal/value-is-back.md records.
+    """
+    alarmed = (each for each in tracker.outliers.cases if is_among(each, site.measuring))
+    channels = {int(site.channel_of[each]) for each in alarmed if site.wired or site.is_fed([each])[0]}
     every = [sensor for channel in sorted(channels) for sensor in witnesses_of(site, channel)]
     share = int(_WITNESS_SHARE * site.alarms.watched_sensors)
     room = min(share, len(every)) if share >= WITNESSES else 0

@@ -1,5 +1,6 @@
 """What `calibrate --from` and `tune --from` take from a cluster's archive and rounds."""
 
+from bisect import bisect_left
 from collections import deque
 from collections.abc import Iterator
 from datetime import UTC, datetime, time, timedelta
@@ -12,7 +13,7 @@ import polars as pl
 from numpy.typing import ArrayLike, NDArray
 
 from oddspan.api.archive import ArchiveQuery
-from oddspan.api.models import Revision
+from oddspan.api.models import Revision, Round
 from oddspan.cli.text import listed
 from oddspan.errors import UserError
 from oddspan.log.decision import members
@@ -47,7 +48,7 @@ class SavedPeriod:
             name for name, own in _INTERVALS.items() if (last - first) / own * site.sensors <= MOST_MEDIANS
         )
         self._query = ArchiveQuery((), None, *span_ms(first, last), next(fitting, "1mo"))
-        self._first_ms = span_ms(first, last)[0]
+        self._span = first, last
         self._rows = self._read()
         if self._rows.is_empty():
             raise UserError(
@@ -104,14 +105,32 @@ class SavedPeriod:
     def _regauged(self) -> Iterator[tuple[str, datetime]]:
         """The sensors that may be other gauges from some time on, each with those times in their order."""
         units = lru_cache(2)(lambda number: _units(self._results, self._revisions[number]))
+        fed = {self._site.names[each] for each in members(self._site.fed)}
         for revision in self._revisions[1:]:
-            time = next(each.time for each in self._revisions[revision.revision :] if each.time)
-            when, rebased = datetime.fromisoformat(time).astimezone(UTC), set(members(revision.rebased))
-            if 1000 * when.timestamp() > self._first_ms:
-                were = units(revision.revision - 1)
+            times = (each.time for each in self._revisions[revision.revision :] if each.time)
+            sides = next(times, None), self._first_fed(revision.revision) if fed else None
+            whens = [datetime.fromisoformat(each).astimezone(UTC) if each else None for each in sides]
+            if any(when and when > self._span[0] for when in whens):
+                were, rebased = units(revision.revision - 1), set(members(revision.rebased))
                 for (number, name), unit in units(revision.revision).items():
-                    if number in rebased or differ(were.get((number, name), unit), unit):
+                    is_other = number in rebased or differ(were.get((number, name), unit), unit)
+                    if is_other and (when := whens[name in fed]):
                         yield name, when
+
+    def _first_fed(self, revision: int) -> str | None:
+        """The time from which the fed side's rounds are under it. Its `time` is only the mesh's."""
+        first, last = self._span
+
+        def after(second: int) -> Round | None:
+            return next(self._results.fed(first + timedelta(seconds=second)), None)
+
+        def is_under(second: int) -> bool:
+            return not (own := after(second)) or own.revision >= revision
+
+        found = after(
+            0 if is_under(0) else bisect_left(range(int((last - first).total_seconds())), True, key=is_under)
+        )
+        return found.time if found else None
 
     def _alike(self, index: int) -> dict[int, int]:
         """The last revisions, which give its distances as the folder would, each with its `top`."""
