@@ -113,6 +113,6 @@ The figures above are with witnesses on a mesh too. They cost more than was fore
 passed a fifth of raw. Their bytes also changed the course of every mesh that has an alarm, so that seven cases of the mesh's fault tests failed or passed anew. Making them wait for the
 next watch list cured only the bytes of one round.
 
-So only wired sensors are watched as witnesses. On a mesh the rule uses those whose values happen to be saved. Of the 32 stories in the tests, none then calls damage `back`, and all floods
-clear as before. In the two of repairs on a mesh without baselines, the mended sensors are `unknown` or `not back`, which is a known issue. The long runs above were not repeated.
-[The patch](patches/witnesses-on-a-mesh.patch) puts them back, and should be scored on whole days first.
+So only wired sensors are watched as witnesses. With none at all on a mesh, mended sensors without baselines were `unknown` or `not back` in two of the tests' 32 stories, and on a real cluster.
+A mesh therefore uses the channel's other saved values, which are mostly the neighbours that it watches anyway. All 32 stories then pass. The model above says that neighbours can fail together
+and so end a damaged sensor's alarm, and the long runs above were not repeated. [The patch](patches/witnesses-on-a-mesh.patch) puts the nine back, and should be scored on whole days first.

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from harness.known import cases, known_issue, symptom
+from harness.known import known_issue, symptom
 from harness.processes import oddspan
 from harness.sites import edit_site, random_site, with_cells
 from harness.weathered_resets import KINDS, outcomes
@@ -254,18 +254,12 @@ def test_a_gauge_that_heat_moves_less_than_its_channel_is_not_back_for_that(tmp_
     assert [each.back for each in found] == ["unknown"]
 
 
-NO_WITNESSES = known_issue(
-    "a mesh watches no witnesses, so without baselines heat cannot be told from damage"
-)
-
-
-@pytest.mark.parametrize("seed", cases(range(32), NO_WITNESSES, 0, 5))
+@pytest.mark.parametrize("seed", range(32))
 def test_under_the_bridges_weather_a_bulk_reset_ends_no_damage_and_nearly_all_of_a_flood(tmp_path, seed):
     """Each story, with and without baselines, on a mesh and behind a feed."""
     found = outcomes(tmp_path, seed, longest_h=4)
     marks = {kind: [each.back for each in found if each.kind == kind] for kind in KINDS}
     assert {*marks["damaged"], *marks["under a far threshold"]} <= {"not back"}
     assert "back" not in marks["damaged before it rose in a flood"]
+    assert marks["repaired"].count("back") >= len(marks["repaired"]) - 1
     assert marks["sound, in a flood"].count("not back") <= 0.02 * len(marks["sound, in a flood"])
-    with symptom():
-        assert marks["repaired"].count("back") >= len(marks["repaired"]) - 1

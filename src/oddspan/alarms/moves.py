@@ -153,7 +153,7 @@ class Moves(Struct, omit_defaults=True):
         if is_calm is not None or self.usual:
             self._widen(site)
         channels = dict(zip(alarmed, site.channel_of[[*alarmed]].tolist(), strict=True))
-        weathers = self._weathers(values, {*channels.values()}, site, instant)
+        weathers = self._weathers(values, channels, site, instant)
         for sensor in sorted(alarmed.keys() - self.traces.keys()):
             self.traces[sensor] = ValueTrace.of(sensor, alarmed[sensor], site)
         for rise in rises:
@@ -196,14 +196,20 @@ class Moves(Struct, omit_defaults=True):
         scatters = [median(each) for each in zip(*own.scatters, strict=True)] if own else []
         return Evidence(copy(trace), threshold, bool(is_witnessed), still, *scatters)
 
-    def _weathers(self, values: Table, alarmed: set[int], site: Site, instant: int) -> dict[int, Weather]:
-        """By channel."""
-        found, kept = {}, {}
+    def _weathers(
+        self, values: Table, alarms: dict[int, int], site: Site, instant: int
+    ) -> dict[int, Weather]:
+        """By channel. `alarms` has each alarmed sensor's."""
+        found, kept, alarmed = {}, {}, {*alarms.values()}
         for index, (channel, lane) in enumerate(zip(site.channels, site.lanes, strict=True)):
             if (index in alarmed or (self.usual and channel.threshold_steps)) and witnesses_of(site, index):
                 own = kept[lane] = self.witnesses.get(lane) or Witnesses(instant, instant)
                 sensors, since = witnesses_of(site, index), own.since
-                read = {sensor: steps * channel.resolution for sensor, steps in _steps_of(values, sensors)}
+                heard = _steps_of(values, sensors)
+                if not (self.usual or 2 * len(heard) > len(sensors)):  # A mesh watches only neighbours.
+                    saved = values[SENSOR][site.channel_of[values[SENSOR]] == index].tolist()
+                    heard = _steps_of(values, [each for each in saved if each not in alarms])
+                read = {sensor: steps * channel.resolution for sensor, steps in heard}
                 leap = (channel.threshold_steps or 1) * channel.resolution
                 if weather := own.take(read, instant, still_rounds(site, index), len(sensors), leap):
                     found[index] = weather

@@ -1,7 +1,8 @@
 """What heat and loads have done to a whole channel, as nine *witnesses* that are spread over it tell.
 
 A channel's *shift* is the median of their changes. Only the difference of two shifts has a meaning.
-Neighbours would not do, as they fail together. All figures are in the channel's unit.
+Neighbours can fail together, so only a mesh uses them, which watches them anyway. All figures are in the
+channel's unit.
 
 These classes are stored: add fields at the end, with defaults.
 """

@@ -109,13 +109,13 @@ class SavedPeriod:
         for revision in self._revisions[1:]:
             times = (each.time for each in self._revisions[revision.revision :] if each.time)
             sides = next(times, None), self._first_fed(revision.revision) if fed else None
-            whens = [datetime.fromisoformat(each).astimezone(UTC) if each else None for each in sides]
-            if any(when and when > self._span[0] for when in whens):
+            first, last = self._span  # A side that has not reached it has only the old gauges' medians.
+            whens = [datetime.fromisoformat(each).astimezone(UTC) if each else last for each in sides]
+            if max(whens[: 1 + bool(fed)]) > first:
                 were, rebased = units(revision.revision - 1), set(members(revision.rebased))
                 for (number, name), unit in units(revision.revision).items():
-                    is_other = number in rebased or differ(were.get((number, name), unit), unit)
-                    if is_other and (when := whens[name in fed]):
-                        yield name, when
+                    if number in rebased or differ(were.get((number, name), unit), unit):
+                        yield name, whens[name in fed]
 
     def _first_fed(self, revision: int) -> str | None:
         """The time from which the fed side's rounds are under it. Its `time` is only the mesh's."""
