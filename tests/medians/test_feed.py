@@ -178,6 +178,26 @@ def test_a_lost_revisions_medians_come_back_though_their_readings_are_forgotten(
     assert served(archive, bench.first) == [wanted[0], "REVISED" if discard else wanted[1], *wanted[2:]]
 
 
+@pytest.mark.parametrize("restarts", [False, True])
+def test_medians_come_back_though_the_loss_is_heard_of_before_the_logs_revisions(bench, tmp_path, restarts):
+    backup, site = bench.backup(), bench.history.site
+    bench.revise(
+        load_site(edit_site(site.folder, tmp_path / "lost", sensors=with_cells("zero", H2=40)), live=True)
+    )
+    bench.log(0, 30)
+    deliver(bench, [])
+    bench.losses += 1
+    deliver(bench, [])
+    bench.saved, bench.history = backup
+    if restarts:
+        bench.restart()
+    bench.recover(discard=True)
+    bench.run(70)
+    bench.save()
+    deliver(bench, archive := [])
+    assert served(archive, bench.first) == true_medians(bench, range(24))
+
+
 @known_issue("a reading without its temperature is never judged, so nothing counts it")
 def test_late_records_for_a_forgotten_block_make_a_gap_though_the_thermometer_is_dead(bench, tmp_path):
     bench.spool.medians._kept_bytes, site = 0, bench.history.site

@@ -138,6 +138,6 @@ class RevisionCopy:
             if twin:
                 renamed = history.digests[twin], self._digests[revision.number]
                 self._db.execute("UPDATE OR REPLACE labels SET digest = ? WHERE digest = ?", renamed)
-        self._spool.medians.batches.pass_on(names.keys(), successions, history)
+        self._spool.medians.pass_on(names.keys(), successions, history)
         state = self._spool.state
         state.intervals = [(first, names.get(digest, digest)) for first, digest in state.intervals]

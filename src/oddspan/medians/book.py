@@ -8,7 +8,7 @@ its batch's receipt. Both hold only until the log has lost anything, which `exch
 
 import sqlite3
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import Final
 
 import numpy as np
@@ -41,6 +41,7 @@ _BEGIN: Final = """
 INSERT INTO median_blocks (block, bytes, touched_s, due_s, wait_s, ranks)
 VALUES (:block, :bytes, :now_s, :now_s, 0, :ranks)
 """
+_UNMARK: Final = "UPDATE median_blocks SET ranks = x'', due_s = 0, wait_s = 0"
 _DUE: Final = f"""
 SELECT block, bytes, wait_s, ranks, gap FROM median_blocks INDEXED BY median_news
 WHERE due_s IS NOT NULL AND (due_s <= :now_s OR touched_s > :now_s) AND (
@@ -94,6 +95,13 @@ class MedianBook:
         """Any readings of the block of that round, which it has taken, may be missing."""
         sql = "UPDATE median_blocks SET gap = ?, due_s = coalesce(due_s, 0) WHERE block = ?"
         self._db.execute(sql, (gap, time_ms // BLOCK_MS))
+
+    def pass_on(
+        self, lost: Iterable[bytes], successions: Mapping[int, tuple[Site, Site]], history: History
+    ) -> None:
+        """As `KeptBatches.pass_on`. That can turn rows into gaps, so their marks no longer hold."""
+        self.batches.pass_on(lost, successions, history)
+        self._db.execute(_UNMARK)
 
     def new_batches(self, history: History, now_s: float) -> list[MedianBatch]:
         """Of the rows that are due, but for those that it has made before."""
@@ -198,5 +206,5 @@ class MedianBook:
         db, self._log_and_revision = self._db, (log, revision)
         if db.execute("SELECT log FROM median_log").fetchone() != (log,):
             db.execute("REPLACE INTO median_log (rowid, log) VALUES (1, ?)", (log,))
-            db.execute("UPDATE median_blocks SET ranks = x'', due_s = 0, wait_s = 0")
+            db.execute(_UNMARK)
         db.execute("UPDATE median_blocks SET due_s = 0 WHERE stranded")
