@@ -77,6 +77,7 @@ the code of its own time, and [the manual](../README.md#manual) describes today'
 - [Losses that lasted](lasting-losses.md)
 - [Planned meshes of 75 hops or more](planned-deep-meshes.md)
 - [Names that no restarted host can give again](names-of-lives.md)
+- [What does not fit the round](room-in-the-round.md)
 
 ### The mesh: measured days and predictions
 
@@ -107,6 +108,9 @@ the code of its own time, and [the manual](../README.md#manual) describes today'
 - [Connections, ports and child processes](transport-and-launcher.md)
 - [How long a station waits for hosts that may be down](waiting-for-hosts.md)
 - [When a paced host is lost](lost-hosts.md)
+- [What a station that is left out may hold](stations-that-are-left-out.md)
+- [When a process may stop talking to a station](former-stations.md)
+- [One owner for the port server](one-owner-of-the-port-server.md)
 
 ### Alarms and paging
 
@@ -128,6 +132,10 @@ the code of its own time, and [the manual](../README.md#manual) describes today'
 - [The example alerts against a live cluster](monitoring.md)
 - [Hidden outliers: an alarm clears by its value, not by the verdict](hidden-outliers.md)
 - [Growth is read in the order of the readings](growth-in-order.md)
+- [Paging without the index](paging-without-the-index.md)
+- [The fed side's time](the-fed-sides-time.md)
+- [Drift goes on through revisions, dead thermometers and its own alarm](drift-goes-on.md)
+- [Exceedances from when each sensor was read](exceedances-from-read-times.md)
 
 ### Live readings
 
@@ -142,6 +150,8 @@ the code of its own time, and [the manual](../README.md#manual) describes today'
 - [Revisions that a restore has lost](lost-revisions.md)
 - [Each reading once, whichever verdict brought it](each-reading-once.md)
 - [A feed beside a mesh](two-sides.md)
+- [Whose record it is](whose-record-it-is.md)
+- [A median stands only with its count of readings](counted-medians.md)
 
 ### Sites, files and tuning
 
@@ -198,6 +208,7 @@ the code of its own time, and [the manual](../README.md#manual) describes today'
 - [Layout and names](layout-and-names.md)
 - [The source stays at 94,000 lines, as nearly all of it is promised behaviour](source-size.md)
 - [The first working version](first-working.md)
+- [One truth, told in many ways](many-tellings.md)
 
 ### Earlier meshes, whose code has gone
 

@@ -43,7 +43,8 @@ class SavedPeriod:
         last = moment(end or newest.time, time.max)
         first = moment(start, time.min) if start else last - USUAL_PERIOD
         self._results, self._site, self._is_sound = results, site, bool(start or end)
-        self._revisions = results.revisions()[: newest.revision + 1]
+        self._saved = results.revisions()
+        self._revisions = self._saved[: newest.revision + 1]
         fitting = (
             name for name, own in _INTERVALS.items() if (last - first) / own * site.sensors <= MOST_MEDIANS
         )
@@ -104,10 +105,10 @@ class SavedPeriod:
 
     def _regauged(self) -> Iterator[tuple[str, datetime]]:
         """The sensors that may be other gauges from some time on, each with those times in their order."""
-        units = lru_cache(2)(lambda number: _units(self._results, self._revisions[number]))
+        units = lru_cache(2)(lambda number: _units(self._results, self._saved[number]))
         fed = {self._site.names[each] for each in members(self._site.fed)}
-        for revision in self._revisions[1:]:
-            times = (each.time for each in self._revisions[revision.revision :] if each.time)
+        for revision in self._saved[1:]:
+            times = (each.time for each in self._saved[revision.revision :] if each.time)
             sides = next(times, None), self._first_fed(revision.revision) if fed else None
             first, last = self._span  # A side that has not reached it has only the old gauges' medians.
             whens = [datetime.fromisoformat(each).astimezone(UTC) if each else last for each in sides]
