@@ -12,7 +12,7 @@ from harness.log.replacements import lose
 from harness.log.stations import Machine, Stations, Weather, settles, statuses
 from harness.log.stores import execute
 from harness.log.workload import Rounds, exact
-from oddspan.errors import UserError
+from oddspan.errors import LastingError, UserError
 from oddspan.log.disks import Disks
 from oddspan.log.membership import MEMBERSHIP, last_membership
 from oddspan.log.messages import Fetch
@@ -623,6 +623,25 @@ def test_the_disk_of_a_station_that_the_promoted_backup_never_knew_is_shut_out_t
     stations.run(5, rounds)
     assert stations.run_until(stations.submit("e", "action").done, 5, rounds) is not None
     assert "loss was accepted, so it must be emptied" in stations.status("d").reason
+
+
+def test_a_former_station_that_saved_beyond_the_promoted_backup_is_told_that_it_was_replaced(
+    cluster, tmp_path
+):
+    stations, rounds = cluster("ab")
+    backup(tmp_path / "a", tmp_path / "e")
+    assert replacements.goes_on(stations, rounds)
+    stations.kill("a"), stations.retire("b")
+    stations.machines |= {"e": Machine(RealDisk(tmp_path / "e"))}
+    stations.edit_files("efa")
+    promote(tmp_path / "e", "e", "ef", lambda rounds, former: None)
+    forget_all_but(stations, tmp_path / "e")
+    stations.lost.add("f")
+    stations.start("e"), stations.start("f")
+    stations.run(10, rounds)
+    with pytest.raises(LastingError, match="replace-station"):
+        stations.start("a")
+        stations.run(5, rounds)
 
 
 def test_a_note_that_is_given_up_while_a_pair_saves_on_costs_no_copy_its_log(cluster, tmp_path):

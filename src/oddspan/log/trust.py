@@ -87,7 +87,9 @@ class Trust:
         if mine.gave_up(theirs, beat.report.state, peer in self._replica.members.voters):
             return f"holds rounds whose loss was accepted, so it {EMPTIED}"
         their_members = beat.report.state.members or Membership(self._replica.founders)
-        if theirs.gave_up(mine, self._replica.state, self._name in their_members.voters):
+        state, votes = self._replica.state, self._name in their_members.voters
+        # A disk that was replaced must learn of that, which ends its station.
+        if theirs.gave_up(mine, state, votes) and not theirs.outdates(self._name, mine, state.lost):
             return f"says that this station holds rounds whose loss was accepted, so it {EMPTIED}"
         return None
 
