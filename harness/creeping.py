@@ -86,17 +86,32 @@ def _days_of(months, sensor, first_day=0):
     return days
 
 
+def _lent(others, week, days):
+    """The channel's temperature on each of the days, each thermometer less its offset in the week's past."""
+    pasts = [{day: own[1] for day, own in each.items() if week - 378 <= day < week - 14} for each in others]
+    steady = [each for each in pasts if len(each) >= 0.95 * max(map(len, pasts))]
+    usual = {day: median(each[day] for each in steady if day in each) for day in set().union(*steady)}
+    apart = [[each[day] - usual[day] for day in each if day in usual] for each in pasts]
+    lenders = [(each, median(own)) for each, own in zip(others, apart, strict=True) if own]
+    return [
+        median([each[day][1] - less for each, less in lenders if day in each] or [np.nan]) for day in days
+    ]
+
+
 def rising_days(months, sensor, first_day=0):
     """The days that complete the sensor's first run, and each further one at twice the last distance."""
     size, share, needed = (8, 0, 7) if sensor % 2 == 0 else (0, 0.02, 4)
     days, sensors = _days_of(months, sensor, first_day), months.values.shape[1]
-    if sensor >= sensors - 2:
-        others = [_days_of(months, other) for other in range(sensor % 2, sensors - 2, 2)]
-        for day, own in days.items():
-            own[1] = median([each[day][1] for each in others if day in each] or [np.nan])
+    others = [_days_of(months, other) for other in range(sensor % 2, sensors - 2, 2) if sensor >= sensors - 2]
     sides, lines, bar, last_week = [], {}, 1, np.inf
-    for day, (value, celsius) in days.items():
+    for day in list(days):
         week = min(day - day % 7, last_week)
+        if others and week not in lines:
+            days = {
+                each: [own[0], lent]
+                for (each, own), lent in zip(days.items(), _lent(others, week, days), strict=True)
+            }
+        value, celsius = days[day]
         past = [[*days[each], 1, 1] for each in range(week - 14 - 364, week - 14) if each in days]
         if len(past) < 14:
             continue

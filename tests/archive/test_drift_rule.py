@@ -238,6 +238,41 @@ def test_with_no_thermometer_left_a_whole_channel_drifts_if_no_season_explains_i
     assert checks.found.items() >= dict.fromkeys(range(0, SENSORS - 2, 2), 66).items()
 
 
+@pytest.mark.parametrize("step", [5, 130], ids=["live", "as a backlog"])
+def test_no_gauge_drifts_because_its_channels_warmer_thermometers_die(checks, step):
+    months = sound_months(0, SENSORS, 130)
+    months.celsius[:, :16] += 15
+    months.celsius[6 * 40 :, :16] = np.nan
+    months.values[6 * 110 :, 0] += 15
+    for today in range(step, 131, step):
+        checks.take(today, months.batch(range(today - step, today)))
+    assert checks.found == {0: 116}
+
+
+def test_medians_that_come_again_unchanged_are_not_judged_by_a_later_setting(checks):
+    months = sound_months(0, SENSORS, 70)
+    months.values[6 * 40 : 6 * 50, 0] += 15
+    checks.edit(toml={"drift = 8": "drift = 20"})
+    checks.live(months, range(65))
+    checks.edit(toml={"drift = 20": "drift = 8"})
+    checks.live(months, range(65, 70))
+    checks.take(70, months.batch(range(65), revision=1), months.batch(range(65, 70), revision=2))
+    assert checks.found == {}
+
+
+def test_a_gauge_that_is_replaced_under_an_active_alarm_is_judged_by_its_own_past(checks):
+    months = sound_months(0, SENSORS, 110)
+    months.values[6 * 40 :, 0] += 15
+    months.values[6 * 55 :, 0] += 40
+    months.values[6 * 100 :, 0] += 60
+    checks.live(months, range(55))
+    paged = StoredDrift(0, 0, FIRST_DAY + checks.found.pop(0), 15, 0, 8, None, 0)
+    checks.resets.append(DriftEnd([(0, 1)], None, (paged.day + 1) * DAY_MS, [paged]))
+    checks.edit(sensors=with_cells("zero", S0="40"))
+    checks.live(months, range(55, 110))
+    assert checks.found == {0: 106}
+
+
 def test_a_gauge_that_gains_a_thermometer_is_judged_meanwhile(checks):
     months = sound_months(0, SENSORS, 80)
     months.celsius[6 * 40 :, -2] = 10

@@ -20,13 +20,11 @@ from oddspan.alarms.drifts import DAY_MS, DriftCheck, StoredDrift, doubled
 from oddspan.alarms.events import StoredAlarm
 from oddspan.archive.gauges import GaugeChanges, allowed_drifts
 from oddspan.archive.pasts import PAST_DAYS, SKIPPED_DAYS, Pasts, PastStarts
-from oddspan.archive.store import DAY_BLOCKS, SPAN_BLOCKS, ArchiveStore, Sensors
+from oddspan.archive.store import DAY_BLOCKS, SPAN_BLOCKS, USUAL_DELAY_DAYS, ArchiveStore, Sensors
 from oddspan.log.decision import Ranges
 from oddspan.site.lines import Floats
 from oddspan.site.model import Site
 
-USUAL_DELAY_DAYS: Final = 2
-"""Medians that are later than a mesh's are judged at once. With less, a mesh would be checked all day."""
 MOST_DRIFTS: Final = 10_000
 """Of one check, which must fit in a note. A further check follows at once."""
 _SENSORS_AT_ONCE: Final = 256

@@ -18,6 +18,8 @@ _SEASONS_K: Final = 30
 """How far a year's daily temperatures may lie apart. A past that spans less may lack a season."""
 _LENDERS: Final = 64
 """So many sensors, spread over a channel, give its temperature."""
+_STEADY: Final = 0.95
+"""A thermometer with this share of the fullest one's days has lived throughout."""
 
 
 class PastStarts(NamedTuple):
@@ -47,32 +49,46 @@ class Pasts:
 
     def __init__(self, store: ArchiveStore) -> None:
         self._store = store
-        self._lines: dict[tuple[int, int | None, bytes], Floats] = {}
-        """By the week's first day, the revision whose channels lent their temperatures, and the gauges."""
+        self._lines: dict[tuple[int, int | None, bytes | int], Floats] = {}
+        """By the week's first day, the revision whose channels lent their temperatures, and the gauges.
+
+        With a channel's number for the gauges, it is the offsets of that channel's thermometers.
+        """
         self._earlier = self._lines
-        self._lent: dict[tuple[int, range, bool], Floats] = {}
+        self._lent: dict[tuple[int, range, int | None], Floats] = {}
+        """Temperatures by channel, days and the week that they are lent to. With None, they are felt."""
+        self._thermometers: dict[tuple[int, range], Floats] = {}
 
     def begin(self, changed_day: int) -> None:
         """A check. No medians of an earlier day have come since the last one began."""
         self._earlier = {key: own for key, own in self._lines.items() if key[0] - SKIPPED_DAYS <= changed_day}
-        self._lines, self._lent = {}, {}
+        self._lines, self._lent, self._thermometers = {}, {}, {}
 
     def judged(
         self, gauges: PastStarts, days: range, weeks: Sensors, last: Sensors, site: Site
     ) -> JudgedDays:
-        """Each day has the line of its week in `weeks`, but no sensor a later one than its `last`."""
+        """Each day has the line of its week in `weeks`, but no sensor a later one than its `last`.
+
+        A gauge that is too new to have had that line goes by those of its own past.
+        """
         values, celsius = self._days(gauges, days, site, only_over=True)
         own_weeks = np.minimum.outer(weeks, last)
+        if (own := (gauges.first_revisions > 0) & (last < weeks.max())).any():
+            kept = self._lines_of(gauges.where(own), last[None, own], np.zeros((1, own.sum())), site, False)
+            own_weeks[:, own] = np.where(np.isnan(kept[0]), weeks[:, None], own_weeks[:, own])
         levels, middles_c, slopes, low_c, high_c = self._lines_of(gauges, own_weeks, values, site, False)
         celsius = np.where(np.isnan(middles_c), np.nan, celsius)
         expected = levels + slopes * (celsius - middles_c)
         if (own := (np.isfinite(values + levels) & np.isnan(expected)).any(0)).any():
-            lent_c = self._of_channels(gauges.sensors[own], days, site)
+            lent_c = np.full((len(days), own.sum()), np.nan)
+            for week in np.unique(own_weeks[:, own]).tolist():
+                of_week = self._lent_to(week, gauges.sensors[own], days, site)
+                lent_c = np.where(own_weeks[:, own] == week, of_week, lent_c)
             lent = self._lines_of(gauges.where(own), own_weeks[:, own], lent_c, site, True)
             expected[:, own] = _or(expected[:, own], lent[0] + lent[2] * (lent_c - lent[1]))
         if (own := (np.isfinite(values + middles_c) & np.isnan(expected)).any(0)).any():
             felt_c = np.full(values.shape, np.nan)
-            felt_c[:, own] = self._of_channels(gauges.sensors[own], days, site, weeks)
+            felt_c[:, own] = self._felt(gauges.sensors[own], days, site, weeks)
             # If most of a channel fails alike, it feels a temperature that no year has.
             unseen_k = (_SEASONS_K - (high_c - low_c)).clip(0)
             felt_c = _or(felt_c, middles_c).clip(low_c - unseen_k, high_c + unseen_k)
@@ -93,28 +109,48 @@ class Pasts:
                 if stop - 1 not in span:
                     span = range(stop - PAST_DAYS, min(weeks.max() - SKIPPED_DAYS, stop + PAST_DAYS))
                     past = self._days(gauges, span, site)
-                    if is_lent:
-                        past[1] = self._of_channels(gauges.sensors, span, site)
-                line = _line(*past[:, stop - span.start - PAST_DAYS : stop - span.start, own])
+                values, celsius = past[:, stop - span.start - PAST_DAYS : stop - span.start, own]
+                if is_lent:
+                    celsius = self._lent_to(week, gauges.sensors[own], _past_of(week), site)
+                line = _line(values, celsius)
             self._lines[key] = line
             lines[:, :, own] = np.where(applies[:, own], line[:, None], lines[:, :, own])
         return lines
 
-    def _of_channels(self, sensors: Sensors, days: range, site: Site, weeks: Sensors | None = None) -> Floats:
-        """By day and sensor, its channel's temperature. With `weeks`, it is what the values imply."""
-        channels, is_felt = site.channels_of(sensors).tolist(), weeks is not None
-        for channel in {each for each in channels if (each, days, is_felt) not in self._lent}:
-            members = np.flatnonzero(site.measures(np.arange(site.sensors)))
-            members = members[site.channels_of(members) == channel]
-            chosen = members[:: -(-len(members) // _LENDERS)]
-            lenders = PastStarts(chosen, np.full_like(chosen, -(2**31)), np.zeros_like(chosen))
-            values, celsius = self._days(lenders, days, site)
-            if weeks is not None:
-                own_weeks = np.broadcast_to(weeks[:, None], values.shape)
-                levels, middles_c, slopes, *_ = self._lines_of(lenders, own_weeks, values, site, False)
-                celsius = middles_c + (values - levels) / np.where(slopes == 0, np.nan, slopes)
-            self._lent[channel, days, is_felt] = medians(values.T, celsius.T)[1]
-        return np.stack([self._lent[channel, days, is_felt] for channel in channels], 1)
+    def _lent_to(self, week: int, sensors: Sensors, days: range, site: Site) -> Floats:
+        """By day and sensor, its channel's temperature, for this week's line.
+
+        Each thermometer counts less its offset in the week's past, so the median does not step as some die.
+        """
+        channels = site.channels_of(sensors).tolist()
+        for channel in {each for each in channels if (each, days, week) not in self._lent}:
+            if np.isfinite(celsius := self._celsius(channel, days, site)).any():
+                key = week, site.revision, channel
+                if (offsets := self._lines.get(key, self._earlier.get(key))) is None:
+                    offsets = _offsets(self._celsius(channel, _past_of(week), site))
+                self._lines[key], celsius = offsets, celsius - offsets
+            self._lent[channel, days, week] = _middles(celsius.T)
+        return np.stack([self._lent[channel, days, week] for channel in channels], 1)
+
+    def _celsius(self, channel: int, days: range, site: Site) -> Floats:
+        """By day and lender. It reads a year ahead, which serves the weeks that follow."""
+        for (own, span), celsius in self._thermometers.items():
+            if own == channel and days[0] in span and days[-1] in span:
+                return celsius[days.start - span.start : days.stop - span.start]
+        span = range(days.start, days.stop + PAST_DAYS)
+        celsius = self._thermometers[channel, span] = self._days(_lenders(channel, site), span, site)[1]
+        return np.asarray(celsius[: len(days)])
+
+    def _felt(self, sensors: Sensors, days: range, site: Site, weeks: Sensors) -> Floats:
+        """By day and sensor, the temperature that its channel's values imply."""
+        channels = site.channels_of(sensors).tolist()
+        for channel in {each for each in channels if (each, days, None) not in self._lent}:
+            values, _ = self._days(lenders := _lenders(channel, site), days, site)
+            own_weeks = np.broadcast_to(weeks[:, None], values.shape)
+            levels, middles_c, slopes, *_ = self._lines_of(lenders, own_weeks, values, site, False)
+            celsius = middles_c + (values - levels) / np.where(slopes == 0, np.nan, slopes)
+            self._lent[channel, days, None] = medians(values.T, celsius.T)[1]
+        return np.stack([self._lent[channel, days, None] for channel in channels], 1)
 
     def _days(self, gauges: PastStarts, days: range, site: Site, only_over: bool = False) -> Floats:
         """The values and the temperatures, each by day and sensor. A day is over with its last block."""
@@ -135,6 +171,29 @@ class Pasts:
         table = np.full((2, len(days), len(gauges.sensors)), np.nan)
         table[:, found["day"] - days.start, found["column"]] = found.select(value, celsius).to_numpy().T
         return table
+
+
+def _past_of(week: int) -> range:
+    return range(week - SKIPPED_DAYS - PAST_DAYS, week - SKIPPED_DAYS)
+
+
+def _lenders(channel: int, site: Site) -> PastStarts:
+    members = np.flatnonzero(site.measures(np.arange(site.sensors)))
+    members = members[site.channels_of(members) == channel]
+    chosen = members[:: -(-len(members) // _LENDERS)]
+    return PastStarts(chosen, np.full_like(chosen, -(2**31)), np.zeros_like(chosen))
+
+
+def _offsets(celsius: Floats) -> Floats:
+    """How much warmer each thermometer is than those that have lived on most of these days."""
+    days = np.isfinite(celsius).sum(0)
+    usual = _middles(celsius[:, days >= _STEADY * days.max()].T)
+    return _middles(celsius - usual[:, None])
+
+
+def _middles(table: Floats) -> Floats:
+    """The median of each column's numbers."""
+    return np.asarray(medians(table, table)[0])
 
 
 def _or(table: Floats, other: Floats) -> Floats:

@@ -29,6 +29,8 @@ from oddspan.protocol.medians import BLOCK_MS
 Sensors = NDArray[np.int64]
 
 DAY_BLOCKS: Final = DAY_MS // BLOCK_MS
+USUAL_DELAY_DAYS: Final = 2
+"""Medians that are later than a mesh's are judged at once. With less, a mesh would be checked all day."""
 BAND_SENSORS: Final = 128
 SPAN_BLOCKS: Final = 384
 """64 days. Larger tiles make one sensor's past slower to read, and smaller ones a month of all."""
@@ -117,16 +119,28 @@ class ArchiveStore:
         read = self.read
         for note in first_notes(log, range(read.notes, notes), _NOTES_AT_ONCE):
             if (columns := columns_in(note)) and len(rows := pl.DataFrame(columns, ROW)):
-                blocks = rows["block"].to_numpy()
+                blocks, news = rows["block"].to_numpy(), self._news(rows)
                 self._unfiled.append(rows)
                 read.spans.update(np.unique(blocks // SPAN_BLOCKS).tolist())
-                ends = blocks.min(), blocks.max(), rows["revision"].to_numpy().max()
-                read.unchecked.append(MedianNote(note.number, *map(int, ends)))
-                del read.unchecked[:-_UNCHECKED_NOTES]
-                self._changed_block = min(self._changed_block, read.unchecked[-1].first)
+                self._changed_block = min(self._changed_block, int(blocks.min()))
+                if len(blocks := news["block"].to_numpy()):
+                    ends = blocks.min(), blocks.max(), news["revision"].to_numpy().max()
+                    read.unchecked.append(MedianNote(note.number, *map(int, ends)))
+                    del read.unchecked[:-_UNCHECKED_NOTES]
             elif check := check_in(note):
                 read.take_check(check)
             read.notes, read.digest = note.number + 1, note.digest
+
+    def _news(self, rows: pl.DataFrame) -> pl.DataFrame:
+        """Without those that only repeat a row of a day that was judged, as after a feed's upgrade."""
+        stop = (self.read.check.today - USUAL_DELAY_DAYS) * DAY_BLOCKS if self.read.check else EVER.start
+        if not len(late := rows.filter(pl.col("block") < stop)):
+            return rows
+        blocks, sensors = late["block"].to_numpy(), np.unique(late["sensor"]).astype(np.int64)
+        # A `FolderArchive` must not begin again in the middle of a batch.
+        known = ArchiveStore.rows(self, sensors, range(int(blocks.min()), int(blocks.max()) + 1))
+        judged = ["sensor", "block", "value", "temperature", "revision"]
+        return rows.join(known, judged, "anti", nulls_equal=True)
 
     def take_changed_day(self) -> int:
         """The earliest for which medians have come since the last call."""
