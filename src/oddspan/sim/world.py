@@ -70,7 +70,8 @@ def build_world(
 
 def _manner(site: Site) -> str:
     """A sensor's value is sifted by its channel on its own host, whichever letter the sensor has had."""
-    nodes, ranges = site.typical_nodes(), sorted({each.range for each in site.channels if each.range})
+    nodes = site.typical_nodes() if site.settings.bridge else np.arange(site.sensors)  # Also the retired.
+    ranges = sorted({each.range for each in site.channels if each.range})
     places = [1 + ranges.index(each.range) if each.range else 0 for each in site.channels]
     sifted = np.array([*places, RELAY], np.int8)[site.channels_of(nodes[nodes < site.sensors])]
     digest = hashlib.sha256(sifted.tobytes().rstrip(b"\0")).hexdigest()
