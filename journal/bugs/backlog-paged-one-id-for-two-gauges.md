@@ -10,4 +10,4 @@
 
 **Cost.** Such damage pages under two ids until that `merged`.
 
-**Test.** `test_it_pages_no_id_that_the_log_gives_to_other_sensors`.
+**Test.** `test_the_fallback_pages_no_id_that_the_log_gives_to_other_sensors`.

@@ -11,4 +11,4 @@ Revisions are still taken back only for a known earlier mark, or by a leader, si
 
 **The cost.** A lone station that knows of one loss but has missed a later one may keep restarted hosts waiting until there is a pair. Their readings wait with them.
 
-**Test.** `test_so_are_hosts_that_know_of_a_loss_which_the_backup_has_forgotten` and `test_no_file_is_placed_behind_rounds_that_a_restore_has_undone`.
+**Test.** `test_hosts_that_know_of_a_loss_which_the_backup_has_forgotten_are_outdated_too` and `test_no_file_is_placed_behind_rounds_that_a_restore_has_undone`.

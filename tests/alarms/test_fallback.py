@@ -326,7 +326,7 @@ def test_an_index_that_works_off_a_backlog_is_no_outage_and_its_shelves_hold(tmp
 
 
 @pytest.mark.parametrize("is_told", [False, True], ids=["passed over", "before all that it reads"])
-def test_it_pages_no_id_that_the_log_gives_to_other_sensors(tmp_path, slow_rules, is_told):
+def test_the_fallback_pages_no_id_that_the_log_gives_to_other_sensors(tmp_path, slow_rules, is_told):
     def play(rounds, unreached=()):
         for _ in range(rounds):
             log.save_late(verdict(site, True, next(ticks), SOUND, unreached))

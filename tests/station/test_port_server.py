@@ -181,7 +181,7 @@ def test_hosts_that_are_ahead_of_a_restored_log_are_started_only_once_they_know_
     assert tell(port_server, 1, 61, 0, running=False, last_loss=55)[0][1].clock == 3 * ROUND
 
 
-def test_so_are_hosts_that_know_of_a_loss_which_the_backup_has_forgotten(port_server):
+def test_hosts_that_know_of_a_loss_which_the_backup_has_forgotten_are_outdated_too(port_server):
     port_server.log_view = port_server.log_view._replace(saved=3, last_loss=55, earlier_losses=(0,))
     port_server.lead(4, 3)
     assert start_told(port_server, 60, last_loss=77) is None
