@@ -20,6 +20,7 @@ from oddspan.site.load import load_site
 D, ROUNDS, REVISED = 20, 260, 230
 FATES = "mended", "stays", "fails further", "half mended", "creeps", "apart from the start", "moves later"
 SOUND = "mended", "apart from the start"
+SETTLED = 80
 
 
 def course(fate, level, rng):
@@ -263,3 +264,12 @@ def test_under_the_bridges_weather_a_bulk_reset_ends_no_damage_and_nearly_all_of
     assert "back" not in marks["damaged before it rose in a flood"]
     assert marks["repaired"].count("back") >= len(marks["repaired"]) - 1
     assert marks["sound, in a flood"].count("not back") <= 0.02 * len(marks["sound, in a flood"])
+
+
+def test_a_sensor_that_settles_off_with_its_neighbours_on_a_mesh_is_not_back(tmp_path):
+    with served(small_site(tmp_path, 400), tmp_path) as cluster:
+        sound, off = ([Value(each, steps, 1) for each in (2, 6, 8)] for steps in (3000, 3000 + SETTLED))
+        cluster.save(values=[Value(4, 3000, 1), *sound])
+        cluster.save(outliers={4: (3000 + 3 * SETTLED, 3 * SETTLED)}, values=sound, times=20)
+        cluster.save(values=[Value(4, 3000 + SETTLED, 1), *off], times=12)
+        assert resettable(cluster)["S4"]["back"] == "not back"

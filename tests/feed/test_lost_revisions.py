@@ -287,3 +287,48 @@ def test_live_records_are_judged_once_the_site_that_a_restore_lost_is_saved_agai
     assert verdicts or restored.bench.lacks_revisions
     with symptom():
         assert any(each.tick >= 3 and each.covered == 8 for each in verdicts)
+
+
+@known_issue("a revision that comes after its round was judged early counts only from the next round")
+def test_a_new_zero_counts_at_once_though_an_overload_had_its_round_judged_early(begin, path, tmp_path):
+    more = "high_high = 800"
+    bench, logger = begin(more=more, columns={"zero": 0})
+    append(path, f"time,H1\n{logger.stamp(0)},600\n")
+    bench.run(17)
+    append(
+        path, "".join(f"{logger.stamp(at_s / 30)},{950 if at_s == 17 else 600}\n" for at_s in range(1, 18))
+    )
+    bench.run(3)
+    bench.save()
+    bench.revise(wired_site(tmp_path / "revised", more=more, columns={"zero": 2000}), dated=True)
+    for at_s in range(21, 70):
+        bench.run(1)
+        append(path, f"{logger.stamp(at_s / 30)},2600\n")
+        bench.save()
+    bench.run(60)
+    bench.save()
+    saved = {x for each, _ in bench.saved for x in readings(each)}
+    assert 950 in saved
+    with symptom():
+        assert saved == {600, 950}
+
+
+@known_issue("a round's records are ranked by the latest slope, and not by that of their own revision")
+def test_an_overload_in_a_backlog_is_saved_though_its_gauge_has_a_new_slope(tmp_path):
+    more = 'high_high = 800\n[sources.pier]\npaths = ["../pier.csv"]\ntemperature_column = "T"'
+    site, path = wired_site(tmp_path / "site", more=more, columns={"per_kelvin": 0}), tmp_path / "pier.csv"
+    start_s = 1_800_000_000
+    append(path, f"time,H1,T\n{start_s},600,20\n")
+    with closing(Bench(tmp_path / "feed", site, now_s=start_s)) as bench:
+        bench.run(200)
+        bench.save()
+        bench.revise(wired_site(tmp_path / "site", more=more, columns={"per_kelvin": 40}), dated=True)
+        lines = ((950, 20) if at_s == 65 else (600, 10 + at_s % 2 * 20) for at_s in range(1, 150))
+        append(path, "".join(f"{start_s + at_s},{x},{t}\n" for at_s, (x, t) in enumerate(lines, 1)))
+        for _ in range(12):
+            bench.run(20)
+            bench.save()
+        saved = [x for each, _ in bench.saved for x in readings(each)]
+    assert saved.count(600) > 3
+    with symptom():
+        assert 950 in saved

@@ -206,13 +206,14 @@ class Moves(Struct, omit_defaults=True):
                 own = kept[lane] = self.witnesses.get(lane) or Witnesses(instant, instant)
                 sensors, since = witnesses_of(site, index), own.since
                 heard = _steps_of(values, sensors)
-                if not (self.usual or 2 * len(heard) > len(sensors)):  # A mesh watches only neighbours.
+                if are_near := not (self.usual or 2 * len(heard) > len(sensors)):  # As on a mesh.
                     saved = values[SENSOR][site.channel_of[values[SENSOR]] == index].tolist()
                     heard = _steps_of(values, [each for each in saved if each not in alarms])
                 read = {sensor: steps * channel.resolution for sensor, steps in heard}
                 leap = (channel.threshold_steps or 1) * channel.resolution
                 if weather := own.take(read, instant, still_rounds(site, index), len(sensors), leap):
-                    found[index] = weather
+                    # Neighbours fail together, so their leaps excuse no move.
+                    found[index] = weather._replace(shift=weather.heat) if are_near else weather
                 if own.since != since and self.usual:
                     self._usual[: site.sensors][site.channel_of == index] = np.nan
         self.witnesses = kept
