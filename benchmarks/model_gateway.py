@@ -71,10 +71,13 @@ class ModelGateway:
         self._readings, self._channels = site.readings(self._sensors), site.channels_of(self._sensors)
         self._round, self._rebooted, self._roll = -1, {}, roll_of(self._sensors)
         self._deposited = self._base = -1
+        self._late_plans = {}
+        """By the round whose Finish came too late. Each goes out with the next round's final call."""
 
     def begin(self, number):
         """The Answers that it gives unasked. Each names the slot in which it is due."""
         rng, size = Random(repr((self._seed, self._row, number))), len(self._sensors)
+        self.plan = self._late_plans.pop(number - 2, self.plan)
         self._round, self._steps, self._missing, self._known = number, self._readings(number), [], {}
         reporting = self._sensors[number % REPORTING_ROUNDS :: REPORTING_ROUNDS].tolist()
         self._charges = [(sensor, 2_000_000 + sensor % 1000 * 10_000) for sensor in reporting]
@@ -111,11 +114,15 @@ class ModelGateway:
 
         An Ask breaks off a repair, so its Answer takes the place of any that is not due yet.
         """
-        if word.round != self._round:
-            return []
         if not isinstance(word, Ask):
-            self._base = -1 if word.mandate and word.mandate.lacking else self._base
-            self.plan = word.plan if slot + PASS_SLOTS // 2 < self._end else self.plan
+            if word.round == self._round:
+                self._base = -1 if word.mandate and word.mandate.lacking else self._base
+            if word.round == self._round and slot + PASS_SLOTS // 2 < self._end:
+                self.plan, self._late_plans = word.plan, {}
+            else:
+                self._late_plans[word.round] = word.plan
+            return []
+        if word.round != self._round:
             return []
         self._free_slot, self._unrepaired = max(self._unrepaired or self._free_slot, slot), None
         if not self._known.keys() >= {*word.queries}:

@@ -94,7 +94,7 @@ class Port:
         self._slow = self._own & {
             each for start, stop, _ in slow_stretches(site) for each in range(start, stop)
         }
-        self._plan = [plan for plan in self._plan if len(Query.decode(plan).lanes) == site.lane_count]
+        self._keep_plan([])
 
     async def __aenter__(self) -> Self:
         handler = Handler(StationToGateway, self._receive, lambda _: self._repeat(), self._forget)
@@ -207,13 +207,17 @@ class Port:
     async def hear(self, round: int) -> Ask | Finish | None:
         """The next word on this round from the station that it obeys. None once the round is over."""
         while not self._void and self.slot < (round + 1) * self.site.round_slots:
-            if words := [word for _, _, word in self._client.take_words() if word.round == round]:
-                word = words[-1]
-                if isinstance(word, Finish) and word.plan:
-                    self._plan = [word.plan]
-                return word
+            words = [word for _, _, word in self._client.take_words() if word.round <= round]
+            self._keep_plan([word.plan for word in words if isinstance(word, Finish) and word.plan])
+            if timely := [word for word in words if word.round == round]:
+                return timely[-1]
             await self._wait(round + 1)
         return None
+
+    def _keep_plan(self, plans: list[bytes]) -> None:
+        """The newest that is for the site's channels, though its Finish came after its round."""
+        lanes = self.site.lane_count
+        self._plan = [plan for plan in [*self._plan, *plans] if len(Query.decode(plan).lanes) == lanes][-1:]
 
     async def _wait(self, round: int) -> None:
         """For news from a station, or for this round to begin."""

@@ -12,11 +12,13 @@ from harness.sites import random_site
 from harness.station.port import revised
 from harness.two_sides import add_fed_channel
 from oddspan import gateway
+from oddspan.detect.query import Query
 from oddspan.protocol.messages import Notice, StationToGateway
 from oddspan.protocol.names import FIRST_CLOCK, RoundName
-from oddspan.protocol.wire import Ask
+from oddspan.protocol.wire import Ask, Finish
 from oddspan.runtime.steady import steady_s
 from oddspan.site.history import History
+from oddspan.station.setup import settings_for
 
 ROUND = 3000
 
@@ -180,3 +182,15 @@ def test_a_gateway_passes_over_the_readings_of_sensors_that_are_fed(rig):
     rig.reply(FIRST_CLOCK, 0)
     answer = rig.port.answer(rig.begin(), {"H1": 600, "S0": 600})
     assert (answer.guests, len(answer.missing)) == ([], 7)
+
+
+@pytest.mark.parametrize(("lanes", "is_kept"), [(0, True), (1, False)], ids=["its channels", "others"])
+def test_a_gateway_answers_the_plan_of_a_finish_that_came_after_its_round(rig, lanes, is_kept):
+    first = Query.decode(settings_for(rig.port.site, "detector").first_plan)
+    plan = Query([*first.lanes, *first.lanes[:lanes]]).encode()
+    rig.reply(7, 0)
+    rig.begin()
+    rig.now_s += 30
+    rig.reply(7, ROUND, words=[(0, 0, Finish(0, 3, plan)), (0, 0, Ask(1, 3, [first.encode()]))])
+    assert isinstance(asyncio.run(rig.port.hear(rig.begin())), Ask)
+    assert rig.port.answer(2, {}).queries == [plan] * is_kept

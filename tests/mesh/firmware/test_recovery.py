@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from harness.known import cases, known_issue, symptom
+from harness.known import known_issue, symptom
 from harness.scenes import check, event, played, power, schedule_of, unreached
 from harness.sites import random_readings, random_site, write_site
 from oddspan.mesh.downlink import LATEST_ROUNDS
@@ -236,9 +236,7 @@ def test_censuses_that_do_not_help_become_rare(tmp_path):
     assert asked[0] < 25 and len(asked) <= 8
 
 
-@pytest.mark.parametrize(
-    "is_late", cases([False, True], known_issue("a late Finish's plan is dropped"), True)
-)
+@pytest.mark.parametrize("is_late", [False, True])
 def test_a_gateway_takes_the_stations_plan_though_its_finishes_come_after_their_rounds(
     tmp_path, firmware, is_late
 ):
@@ -252,5 +250,4 @@ def test_a_gateway_takes_the_stations_plan_though_its_finishes_come_after_their_
     with patch.object(Medium, "deliver", delivered):
         played(site)
     assert plans[0] != plans[4] == plans[-1]
-    with symptom():
-        assert firmware[40]._plan.queries == [plans[-1]]
+    assert firmware[40]._plan.queries == [plans[-1]]
