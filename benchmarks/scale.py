@@ -8,7 +8,8 @@
     python -m benchmarks.timing.cluster PLAN OUT...                           # where the time went
 
 Each sensor reboots about once a month. One host in a hundred is killed in round 8, and the leading station in
-round 12. Each of those processes kills itself, so nobody need reach a machine during the run.
+round 12. Each of those processes kills itself, so nobody need reach a machine during the run. With
+--back-round those hosts start again, and with --revise-round the site gets a new threshold and a new top.
 
 Every machine gets a copy of PLAN. `station` runs a real station, follows its stream, and records when each
 round arrived. Round r is taken to start r round lengths after slot 0 of the first host's wall clock, so a
@@ -20,6 +21,7 @@ import gc
 import gzip
 import multiprocessing
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -35,6 +37,7 @@ from statistics import median
 import httpx
 import msgspec
 import numpy as np
+import tomlkit
 
 from benchmarks.oracle import Oracle
 from benchmarks.tables import print_table
@@ -62,6 +65,11 @@ class Kills(msgspec.Struct):
     hosts: list[int]
     hosts_round: int
     leader_round: int
+    back_round: int | None = None
+    revise_round: int | None = None
+
+    def is_dead(self, index, number):
+        return index in self.hosts and self.hosts_round <= number < (self.back_round or number + 1)
 
     @classmethod
     def of(cls, plan):
@@ -102,6 +110,14 @@ def write_reboots(folder, months, rng):
     return count
 
 
+def write_revised(site, folder):
+    file = shutil.copytree(site, folder, dirs_exist_ok=True) / "site.toml"
+    settings = tomlkit.parse(file.read_text())
+    settings["channels"]["strain"]["threshold"] *= 0.8
+    settings["channels"]["vibration"]["top"] += 3
+    file.write_text(tomlkit.dumps(settings))
+
+
 def prepare(
     plan,
     spans,
@@ -114,10 +130,13 @@ def prepare(
     http_port=8400,
     cut_across=False,
     months=1,
+    back_round=None,
+    revise_round=None,
 ):
     rng = np.random.default_rng(seed)
     write_generated(plan / "site", Bridge(spans, sensors_per_span, rounds, seed))
     reboots = write_reboots(plan / "site", months, rng)
+    write_revised(plan / "site", plan / "revised")
     named = [
         Station(NAMES[row], address, f"127.0.0.1:{http_port + row}") for row, address in enumerate(stations)
     ]
@@ -126,13 +145,25 @@ def prepare(
     cluster = load_cluster(plan / "cluster.toml")
     make_keys(Path(cluster.keys), cluster.addresses)
     count = len(cluster.host_addresses)
-    kills = Kills(sorted(rng.permutation(count)[: -(-count // 100)].tolist()), *kill_rounds)
+    killed = sorted(rng.permutation(count)[: -(-count // 100)].tolist())
+    kills = Kills(killed, *kill_rounds, back_round, revise_round)
     (plan / "kills.json").write_bytes(msgspec.json.encode(kills))
     print(f"{spans * sensors_per_span:,} sensors on {count:,} hosts, with {reboots:,} reboots")
 
 
 def host(plan, index, data, out):
     """`oddspan host`, but it prints its use of the machine after each round, and ends after the last."""
+    kills = Kills.of(plan)
+    is_doomed = index in kills.hosts
+    if is_doomed and kills.back_round:
+        first_life = multiprocessing.Process(target=_live, args=(plan, index, data, out, True), daemon=True)
+        first_life.start()
+        first_life.join()
+        time.sleep((kills.back_round - kills.hosts_round) * load_site(plan / "site").round_seconds)
+    _live(plan, index, data, out, is_doomed and not kills.back_round)
+
+
+def _live(plan, index, data, out, is_doomed):
     from oddspan.cli.host import host
     from oddspan.sim.host.paced import PacedHost
 
@@ -148,7 +179,7 @@ def host(plan, index, data, out):
                 "host {}, after {} rounds: {:.1f} CPU-s, {:.0f} MB".format(index, number, *usage("self")),
                 flush=True,
             )
-        if index in kills.hosts and (number, slot) >= (kills.hosts_round, KILL_S * SLOTS_PER_SECOND):
+        if is_doomed and (number, slot) >= (kills.hosts_round, KILL_S * SLOTS_PER_SECOND):
             signal.raise_signal(signal.SIGKILL)
         if medium.finished:
             signal.raise_signal(signal.SIGTERM)
@@ -218,12 +249,13 @@ def station(plan, name, data, out):
     child = subprocess.Popen([sys.executable, "-m", "benchmarks.scale", "serve", plan, *options])
     (out / f"{name}.pid").write_text(str(child.pid))
     signal.signal(signal.SIGTERM, lambda *_: child.terminate())
-    arguments = cluster.station(name).local_url, child.pid, out / f"{name}.jsonl.gz"
+    revise_round = Kills.of(plan).revise_round if name == NAMES[0] else None
+    arguments = cluster.station(name).local_url, child.pid, out / f"{name}.jsonl.gz", plan, revise_round
     threading.Thread(target=record, args=arguments, daemon=True).start()
     sys.exit(child.wait())
 
 
-def record(url, pid, path):
+def record(url, pid, path, plan, revise_round):
     with httpx.Client(trust_env=False) as client:
         for round in follow(url, ranges=True):
             at_s, leader = time.time(), None
@@ -235,27 +267,31 @@ def record(url, pid, path):
             print(
                 f"round {round.round}: {round.status}, {round.covered:,} covered, led by {leader}", flush=True
             )
+            if round.round == revise_round:
+                subprocess.Popen(
+                    [sys.executable, "-m", "oddspan", "revise", plan / "revised", "--to", url, "--yes"]
+                )
 
 
 def _examine(number):
     """The round's fault, if it has one, and how many sensors of each span are unreached."""
-    unreached = _oracle.numbers(_rounds[number].unreached)
-    return _oracle.round_fault(_rounds[number]), np.bincount(
-        _site.home_of(unreached), minlength=_site.gateways
-    )
+    round = _rounds[number]
+    oracle = _oracles[round.revision]
+    homes = _site.home_of(oracle.numbers(round.unreached))
+    return oracle.round_fault(round), np.bincount(homes, minlength=_site.gateways)
 
 
 def _lacking(cluster, kills, number, unreached):
-    """The unreached sensors of each span that has no node on a host that was killed by this round."""
+    """The unreached sensors of each span that has no node on a host that is dead in this round."""
     hosts, live = len(cluster.host_addresses), np.ones(_site.gateways, bool)
-    for index in kills.hosts if number >= kills.hosts_round else ():
+    for index in (each for each in kills.hosts if kills.is_dead(each, number)):
         live[_site.home_of(_site.share(hosts, index, cluster.hosts.cut_across))] = False
     return unreached * live
 
 
 def check(plan, outs, jobs):
     """A round counts as saved when the first station serves it. CPU is the busiest station's."""
-    global _site, _oracle, _rounds  # Inherited by the forked workers.
+    global _site, _oracles, _rounds  # Inherited by the forked workers.
     cluster = load_cluster(plan / "cluster.toml")
     site = _site = load_site(cluster.site)
     _rounds, saved_s, cpu_s, leaders, megabytes, wrong = {}, defaultdict(list), defaultdict(list), {}, 0, {}
@@ -271,7 +307,9 @@ def check(plan, outs, jobs):
             before, megabytes = seen, max(megabytes, seen.megabytes)
     if not _rounds:
         sys.exit("no round was recorded")
-    numbers, _oracle = sorted(_rounds), Oracle(site)
+    numbers, _oracles = sorted(_rounds), [Oracle(site)]
+    if any(round.revision for round in _rounds.values()):
+        _oracles.append(Oracle(load_site(plan / "revised")))
     with multiprocessing.get_context("fork").Pool(jobs) as pool:
         examined = dict(zip(numbers, pool.map(_examine, numbers, 1), strict=True))
     wrong |= {number: fault for number, (fault, _) in examined.items() if fault}
@@ -283,6 +321,7 @@ def check(plan, outs, jobs):
         [
             {
                 "round": number,
+                "revision": round.revision,
                 "status": round.status,
                 "covered": f"{round.covered:,}",
                 "live meshes lack, all / most": f"{lacking[number].sum():,} / {lacking[number].max():,}",
@@ -339,6 +378,10 @@ def main():
     option("--cut-across", action="store_true")
     option("--months", type=float, default=1, help="between two reboots of a sensor")
     option("--kill-rounds", type=int, nargs=2, default=KILL_ROUNDS, metavar=("HOSTS", "LEADER"))
+    option("--back-round", type=int, help="the killed hosts start again in it")
+    option(
+        "--revise-round", type=int, help="the site is revised after it, which must be before LEADER"
+    )
     option = command(host)
     option("--index", type=int, required=True)
     option("--data", type=Path, required=True)

@@ -166,7 +166,16 @@ def rehearse(folder, options):
     # Only the real hosts, which are the first, listen at their addresses.
     hosts = [f"127.0.0.{1 + row // 100}:{port + 6 + row % 100}" for row in range(spans)]
     scale.prepare(
-        plan, spans, stations, hosts, options.rounds, options.seed, options.kill_rounds, http_port=port + 3
+        plan,
+        spans,
+        stations,
+        hosts,
+        options.rounds,
+        options.seed,
+        options.kill_rounds,
+        http_port=port + 3,
+        back_round=options.back_round,
+        revise_round=options.revise_round,
     )
     cores, real = sorted(os.sched_getaffinity(0)), min(options.real, spans)
     with ExitStack() as stack:
@@ -205,6 +214,8 @@ def main():
     parser.add_argument("--real", type=int, default=8, help="how many of the spans have real hosts")
     parser.add_argument("--rounds", type=int, default=20)
     parser.add_argument("--kill-rounds", type=int, nargs=2, default=scale.KILL_ROUNDS)
+    parser.add_argument("--back-round", type=int, help="the killed hosts that are real start again in it")
+    parser.add_argument("--revise-round", type=int, help="only if all spans are real")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--workers", type=int, default=4, help="processes for the stand-ins, of 4 files each")
     parser.add_argument("--clients", type=int, default=0, help="so many ask the first station meanwhile")
