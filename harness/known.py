@@ -24,6 +24,8 @@ class symptom(AbstractContextManager):
     the check of a verdict. Any other symptom is named by its exception and a pattern for its message.
     """
 
+    failure = Symptom
+
     def __init__(self, raises=None, match=None):
         assert (raises is None) == (match is None)
         self._raises, self._match = raises, match
@@ -34,7 +36,7 @@ class symptom(AbstractContextManager):
         else:
             expected = isinstance(error, self._raises) and re.search(self._match, str(error))
         if expected:
-            raise Symptom(str(error)) from error
+            raise self.failure(str(error)) from error
 
 
 def known_issue(reason):
