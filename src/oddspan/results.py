@@ -29,7 +29,7 @@ from oddspan.api.models import (
     SensorValue,
     Status,
 )
-from oddspan.api.periods import NEVER_MS, Rounds, Stretches, joined, parts_of
+from oddspan.api.periods import NEVER_MS, PeriodRounds, Rounds, Stretches, joined, parts_of
 from oddspan.api.served import decode
 from oddspan.api.times import unix_ms
 from oddspan.client import StationSource
@@ -52,6 +52,7 @@ Where = str | os.PathLike[str]
 When = str | date
 _UNIX: Final = datetime(1970, 1, 1, tzinfo=UTC)
 _MS: Final = timedelta(milliseconds=1)
+_ALL: Final = range(sys.maxsize)
 
 
 @dataclass(init=False, unsafe_hash=True)
@@ -84,22 +85,21 @@ class Results:
     ) -> Rounds:
         """The saved rounds within all the limits, which are included. A date stands for its whole day.
 
-        That is a `range`, unless the log's times go back and so leave gaps in it.
+        They equal a `range`, unless the log's times go back and so leave gaps in it. Whatever has a time of
+        its own, as a value or an event has, is then chosen by that time.
         """
         since_ms, until_ms = span_ms(start, end)
         if isinstance(self._source, StationSource):
             self._source.catch_up()
-        within = self._existing(range(max(first, 0), sys.maxsize if last is None else last + 1))
+        within = self._existing(numbers := range(max(first, 0), sys.maxsize if last is None else last + 1))
         if not (start or end):
             return within
         found = self._source.period(since_ms, until_ms)
-        if kept := joined(
-            range(max(each.start, within.start), min(each.stop, within.stop)) for each in found
-        ):
-            return kept
-        # An empty range still says where the period lies.
-        before = max((each.stop for each in found or self._source.period(-NEVER_MS, since_ms)), default=0)
-        return within[max(before - within.start, 0) :][:0]
+        kept = joined(range(max(each.start, within.start), min(each.stop, within.stop)) for each in found)
+        if not kept:  # An empty range still says where the period lies.
+            before = max((each.stop for each in found or self._source.period(-NEVER_MS, since_ms)), default=0)
+            kept = within[max(before - within.start, 0) :][:0]
+        return PeriodRounds(kept, since_ms, until_ms, numbers)
 
     def rounds(self, rounds: Rounds | None = None) -> Iterator[Round]:
         def read(part: range) -> Iterator[bytes]:
@@ -189,30 +189,23 @@ class Results:
 
     def round_values(self, rounds: Rounds | None = None) -> Iterator[RoundValues]:
         """Every saved reading once, round by round. A late one is with the round that is nearest in time."""
-        parts = parts_of(self._serving(rounds))
-        return (decode(body, RoundValues) for part in parts for body in self._source.values(part))
+        parts = parts_of(self._serving(_around(rounds)))
+        found = (decode(body, RoundValues) for part in parts for body in self._source.values(part))
+        return (each for each in found if _is_timely(each.time, rounds))
 
-    def values_between(self, start: When | None, end: When | None, rounds: range) -> Iterator[RoundValues]:
-        """As `round_values`, but by the readings' own times, which a late one may share with no round."""
-        earliest, latest = moment(start or date.min, time.min), moment(end or date.max, time.max)
-        parts = parts_of(self.select(start=start, end=end))
-        around = ranges((), ((max(x.start - 1, rounds.start), min(x.stop + 1, rounds.stop)) for x in parts))
-        found = self.round_values(joined(range(*span) for span in around))
-        return (each for each in found if earliest <= moment(each.time, time.min) <= latest)
-
-    def histograms(self, rounds: range | None = None) -> Iterator[Histograms]:
-        """Of up to 48 of these rounds. A run's folder keeps only so many in all."""
-        wanted = self._existing(range(sys.maxsize) if rounds is None else rounds)
-        return (decode(body, Histograms) for body in self._source.histograms(wanted))
+    def histograms(self, rounds: Rounds | None = None) -> Iterator[Histograms]:
+        """Of up to 48 rounds in each stretch of these. A run's folder keeps only so many in all."""
+        parts = parts_of(self._within(_ALL if rounds is None else rounds))
+        return (decode(body, Histograms) for part in parts for body in self._source.histograms(part))
 
     def values(self, sensor: str, rounds: Rounds | None = None) -> Iterator[SensorValue]:
         """One sensor's saved values. A name that no round holds has none."""
         if isinstance(self._source, StationSource):
-            wanted = self._serving(rounds)
+            wanted = self._serving(_around(rounds))
             found = takewhile(
                 lambda each: each.round < wanted.stop, self._source.values_of(sensor, wanted.start)
             )
-            return (each for each in found if each.round in wanted)
+            return (each for each in found if each.round in wanted and _is_timely(each.time, rounds))
         return (value for each in self.round_values(rounds) for value in each.all_of(sensor))
 
     def histories(self, sensor: str | None = None) -> Iterator[FetchedHistory]:
@@ -226,18 +219,22 @@ class Results:
 
     def events(self, rounds: Rounds | None = None, open_in: int = 0) -> Iterator[Event]:
         """Every change of every alarm, in order. It may omit alarms that were over by the round `open_in`."""
-        rounds = self._serving(rounds)
-        events = (decode(body, Event) for body in self._source.events(rounds.start, open_in))
-        return (each for each in takewhile(lambda e: e.round < rounds.stop, events) if each.round in rounds)
+        wanted = self._serving(_numbers(rounds))
+        events = (decode(body, Event) for body in self._source.events(wanted.start, open_in))
+        found = takewhile(lambda each: each.round < wanted.stop, events)
+        return (each for each in found if each.round in wanted and _is_timely(each.time, rounds))
 
     def alarms(self, rounds: Rounds | None = None) -> Iterator[Alarm]:
         """The alarms that are active, shelved or unacknowledged, and that rose in those rounds."""
-        alarms = (decode(body, Alarm) for body in self._source.alarms())
-        return (each for each in alarms if rounds is None or each.raised_round in rounds)
+        alarms, wanted = (decode(body, Alarm) for body in self._source.alarms()), _numbers(rounds)
+        found = (each for each in alarms if wanted is None or each.raised_round in wanted)
+        return (each for each in found if _is_timely(each.raised, rounds))
 
     def exceedances(self, start: When | None = None, end: When | None = None) -> list[Exceedance]:
         """Each time that readings passed a limit, in order. One with a part in the period is given whole."""
-        since_ms, until_ms = span_ms(start, end)
+        return self._exceedances(*span_ms(start, end))
+
+    def _exceedances(self, since_ms: int, until_ms: int) -> list[Exceedance]:
         if (bodies := self._source.exceedances(since_ms, until_ms)) is not None:
             found: Iterable[Exceedance] = (decode(body, Exceedance) for body in bodies)
         else:
@@ -312,9 +309,11 @@ class Results:
     ) -> "pl.DataFrame":
         """One of the tables of `oddspan export`."""
         if table == "archive":
-            first, last = (None, None) if rounds is None else self._times_of(rounds)
-            found = self.archive(start=first, end=last)
-            return found if rounds is None or first else found.clear()
+            import polars as pl
+
+            span = self._span_of(rounds)
+            found = pl.concat(self.archive_parts(ArchiveQuery((), None, *(span or (0, 1)))))
+            return found if span else found.clear()
         rows = list(self.rows(table, rounds))
         return tables.frame(tables.COLUMNS[table], rows)
 
@@ -326,7 +325,8 @@ class Results:
         if table == "revisions":
             return tables.revision_rows(self.revisions(rounds))
         if table in tables.OF_EXCEEDANCES:
-            return tables.exceedance_rows(self._exceedances_in(rounds), table)
+            span = self._span_of(rounds)
+            return tables.exceedance_rows(self._exceedances(*span) if span else [], table)
         if table == "events":
             return map(tables.event_row, self.events(rounds))
         if table == "alarms":
@@ -337,22 +337,21 @@ class Results:
         """Whether each channel's values are raw, zeroed or compensated, under each revision."""
         return tables.Meanings([] if isinstance(self._source, RoundsOnlySource) else self.revisions())
 
-    def _exceedances_in(self, rounds: Rounds | None) -> list[Exceedance]:
-        """By those rounds' times."""
-        if rounds is None:
-            return self.exceedances()
-        first, last = self._times_of(rounds)
-        return self.exceedances(first, last) if first else []
-
-    def _times_of(self, rounds: Rounds) -> tuple[str, str] | tuple[None, None]:
-        """Of the first and the last of them, the earlier first."""
+    def _span_of(self, rounds: Rounds | None) -> tuple[int, int] | None:
+        """The period that was asked for, or else that between the first and the last of them."""
+        if rounds is None or rounds == _ALL:
+            return span_ms(None, None)
+        if isinstance(rounds, PeriodRounds) and rounds.numbers == _ALL:
+            return rounds.since_ms, rounds.until_ms
         within = self._within(rounds)
         ends = [each.time for n in (*within[:1], *within[-1:]) for each in self.rounds(range(n, n + 1))]
-        return (min(ends, key=seconds), max(ends, key=seconds)) if ends else (None, None)
+        return span_ms(min(ends, key=seconds), max(ends, key=seconds)) if ends else None
 
     def _within(self, rounds: Rounds | None) -> Rounds:
         if rounds is None:
             return self.select()
+        if isinstance(rounds, PeriodRounds):
+            return rounds.rounds
         if isinstance(rounds, Stretches):
             return joined(map(self._existing, rounds.parts))
         return self._existing(rounds)
@@ -393,6 +392,24 @@ def run(
     if done.returncode:
         raise (UserError if done.returncode == 2 else RuntimeError)(done.stderr.strip())
     return Results(Path(out))
+
+
+def _around(rounds: Rounds | None) -> Rounds | None:
+    """Those that can bear a period's readings. One that lies between two rounds is with the nearer."""
+    if not isinstance(rounds, PeriodRounds):
+        return rounds
+    first, stop = rounds.numbers.start, rounds.numbers.stop
+    spans = ranges((), ((max(x.start - 1, first), min(x.stop + 1, stop)) for x in parts_of(rounds)))
+    return joined(range(*span) for span in spans)
+
+
+def _numbers(rounds: Rounds | None) -> Rounds | None:
+    """Those that can bear a period's events. An action in a standstill or a backlog's alarm can have any."""
+    return rounds.numbers if isinstance(rounds, PeriodRounds) else rounds
+
+
+def _is_timely(when: str, rounds: Rounds | None) -> bool:
+    return not isinstance(rounds, PeriodRounds) or rounds.holds(when)
 
 
 def _fullest(own: Round, late: list[Round]) -> Round:

@@ -151,7 +151,7 @@ def test_a_report_lacks_a_later_fed_alarm_that_was_saved_amid_a_dated_meshs_roun
 
 
 def test_a_report_from_before_the_mesh_began_holds_nothing_against_it(cluster):
-    save(cluster, True, range(20), DAMAGED)
+    save(cluster, True, range(30), DAMAGED)
     save(cluster, False, range(90, 92))
     text = words(cluster, minute(0), minute(38))
     assert "The gravest is S1" in text and "This side was monitored all the time" in text
@@ -204,11 +204,24 @@ def test_a_client_that_pages_through_the_values_gets_no_fed_reading_twice(cluste
         assert len(got) == 2
 
 
-@known_issue("`select` gives only round numbers, and a far reading is served with the nearest round")
 def test_the_values_of_a_selected_period_are_those_of_its_time(cluster):
     save(cluster, True, range(20))
     save(cluster, False, range(90, 92))
     results = oddspan.Results(cluster.urls[0])
     found = list(results.values("S1", results.select(start=minute(0), end=minute(8))))
-    with symptom():
-        assert len(found) == 5
+    assert len(found) == 5
+
+
+def test_each_table_of_a_selected_period_is_that_of_its_export(cluster, tmp_path):
+    save(cluster, True, range(30), DAMAGED)
+    save(cluster, False, range(90, 92))
+    results = oddspan.Results(cluster.urls[0])
+    for first, last, rises in (0, 8, 1), (20, 30, 0), (45, 50, 0):
+        period = {"start": minute(first).isoformat(), "end": minute(last).isoformat()}
+        selected = results.select(**period)
+        assert len(results.frame("alarms", selected)) == len(results.frame("events", selected)) == rises
+        times = results.frame("values", selected)["time"]
+        assert len(times) and minute(first) <= times.min() and times.max() <= minute(last)
+        for table in "values", "events", "alarms":
+            export(cluster.urls[0], out := tmp_path / "table.parquet", table=TableName[table], **period)
+            assert pl.read_parquet(out).equals(results.frame(table, selected))

@@ -137,7 +137,57 @@ class Stretches(Sequence[int]):
         return picked if isinstance(picked, int) else joined([range(*span) for span in ranges(picked)])
 
 
-Rounds = range | Stretches
+@dataclass(frozen=True, eq=False)
+class PeriodRounds(Sequence[int]):
+    """The rounds of a period, which equal those as plain numbers.
+
+    It keeps the period, as late and fed readings, actions and medians have times that no round has.
+    """
+
+    rounds: range | Stretches
+    since_ms: int
+    until_ms: int
+    """It is not included."""
+    numbers: range
+    """The limits on the rounds' numbers that were asked for too."""
+
+    @property
+    def start(self) -> int:
+        return self.rounds.start
+
+    @property
+    def stop(self) -> int:
+        return self.rounds.stop
+
+    def holds(self, time: str) -> bool:
+        return self.since_ms <= unix_ms(datetime.fromisoformat(time)) < self.until_ms
+
+    def __eq__(self, other: object) -> bool:
+        return self.rounds == other
+
+    def __hash__(self) -> int:
+        return hash(self.rounds)
+
+    def __len__(self) -> int:
+        return len(self.rounds)
+
+    def __iter__(self) -> Iterator[int]:
+        return iter(self.rounds)
+
+    def __contains__(self, number: object) -> bool:
+        return number in self.rounds
+
+    @overload
+    def __getitem__(self, index: int) -> int: ...
+
+    @overload
+    def __getitem__(self, index: slice) -> "Rounds": ...
+
+    def __getitem__(self, index: int | slice) -> "int | Rounds":
+        return self.rounds[index]
+
+
+Rounds = range | Stretches | PeriodRounds
 
 
 def period_ms(since: datetime | None, until: datetime | None) -> tuple[int, int]:
@@ -145,10 +195,11 @@ def period_ms(since: datetime | None, until: datetime | None) -> tuple[int, int]
     return unix_ms(since) if since else -NEVER_MS, unix_ms(until) if until else NEVER_MS
 
 
-def joined(parts: Iterable[range]) -> Rounds:
+def joined(parts: Iterable[range]) -> range | Stretches:
     kept = tuple(filter(None, parts))
     return Stretches(kept) if len(kept) > 1 else next(iter(kept), range(0))
 
 
 def parts_of(rounds: Rounds) -> tuple[range, ...]:
+    rounds = rounds.rounds if isinstance(rounds, PeriodRounds) else rounds
     return rounds.parts if isinstance(rounds, Stretches) else (rounds,)

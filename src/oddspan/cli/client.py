@@ -2,7 +2,6 @@
 
 import sys
 from collections.abc import Callable, Iterable
-from datetime import date, time
 from enum import StrEnum
 from operator import attrgetter, itemgetter
 from pathlib import Path
@@ -143,7 +142,7 @@ def export(
     from oddspan.api.archive import ArchiveQuery
     from oddspan.cli.target import target
     from oddspan.exports import tables
-    from oddspan.results import Results, moment, span_ms
+    from oddspan.results import Results, span_ms
 
     kind = format or out.suffix.lower().removeprefix(".")
     if kind not in list(Format):
@@ -187,19 +186,7 @@ def export(
     def rows() -> Iterable[tables.Row]:
         if late or fed:
             return (results.late_rows if late else results.fed_rows)(name, start, end)
-        if name == "values":
-            return tables.value_rows(results.values_between(start, end, numbers), results.meanings())
-        if name in tables.OF_EXCEEDANCES and not first and last is None:
-            return tables.exceedance_rows(results.exceedances(start, end), name)
-        if name not in ("events", "alarms"):
-            return results.rows(name, wanted)
-        # An action in a standstill, or a late verdict's alarm, is far from its round: both go by their times.
-        since, until = moment(start or date.min, time.min), moment(end or date.max, time.max)
-        if name == "alarms":
-            alarms = results.alarms(numbers)
-            return (tables.alarm_row(a) for a in alarms if since <= moment(a.raised, time.min) <= until)
-        events = results.events(numbers)
-        return (tables.event_row(each) for each in events if since <= moment(each.time, time.min) <= until)
+        return results.rows(name, wanted if start or end else numbers)
 
     def write(path: Path) -> None:
         if kind != Format.jsonl:
