@@ -4,7 +4,6 @@ import pytest
 from msgspec.structs import replace
 from typer.testing import CliRunner
 
-from harness.known import known_issue, symptom
 from harness.sites import with_cells
 from harness.web.fake import START, decide, served
 from harness.web.helpers import answered, get, http, small_site, with_sensor
@@ -68,7 +67,7 @@ def test_works_neither_hide_an_outlier_nor_clear_an_older_alarm(cluster):
 
 
 def test_a_region_holds_the_sensors_that_each_revision_has_in_it(cluster):
-    works = plan(cluster, sensors=["S30"], region={"x": [2, -1], "z": [0, 0]}, **HOUR)
+    works = plan(cluster, sensors=["S30"], region={"x": [-1, 2], "z": [0, 0]}, **HOUR)
     assert works["sensors"]["names"] == ["S0", "S1", "S2", "S30"]
     cluster.edit(**with_sensor("N1"))
     cluster.edit(sensors=with_cells("x", S2="77"))
@@ -176,9 +175,7 @@ def test_works_are_planned_listed_and_ended_by_command(cluster):
         command("end-works", url, 3)
 
 
-@known_issue("the two ends of a region are sorted")
 def test_a_region_whose_ends_are_reversed_is_refused(cluster):
     """It may be a slip for 300 to 350, which would silence most of the site."""
     answer = post(cluster, region={"x": [300, 35]}, **HOUR)
-    with symptom():
-        assert answer.status_code == 422
+    assert answer.status_code == 422 and "goes from 300 to 35" in answer.text

@@ -48,6 +48,11 @@ class Planning(Signed):
     def lack(self) -> str | None:
         if self.region == Box():
             return "a region needs limits for x, y or z"
+        for axis, ends in self.region or ():
+            if ends and ends[0] > ends[1]:
+                return (
+                    f"the region's {axis} goes from {ends[0]:g} to {ends[1]:g}, but the low end comes first"
+                )
         if not (self.sensors or self.region):
             return "you must name some sensors, or a region"
         return (
