@@ -75,13 +75,14 @@ class LogExceedances:
     def _limit_verdict(
         self, verdict: Decision, sites: Sequence[Site], round: int, step_ms: int = 0
     ) -> LimitVerdict:
-        site = sites[verdict.revision].side(verdict.fed)
-        passings, read = list(_passings(verdict, site)), bits_of(Covered.by(verdict, site).read)
+        site = (whole := sites[verdict.revision]).side(verdict.fed)
+        lanes = {channel.name: lane for channel, lane in zip(whole.channels, whole.lanes, strict=True)}
+        passings, read = list(_passings(verdict, site, lanes)), bits_of(Covered.by(verdict, site).read)
         time_ms = self._times.ms(verdict.round, verdict.time_ms)
         return LimitVerdict(time_ms, round, verdict.revision, passings, read, self._pacing(site), step_ms)
 
 
-def _passings(verdict: Decision, site: Site) -> Iterator[Passing]:
+def _passings(verdict: Decision, site: Site, lanes: dict[str, int]) -> Iterator[Passing]:
     """A list has the values of only its furthest sensors. A feed saves the others', and so does a watch."""
     saved = cache(partial(value_columns, verdict))
     for channel, own in zip(site.channels, verdict.channels, strict=False):
@@ -92,7 +93,7 @@ def _passings(verdict: Decision, site: Site) -> Iterator[Passing]:
                 furthest = [*zip(known[is_beyond].tolist(), steps[is_beyond].tolist(), strict=True)]
             times, over = _step(channel.resolution)
             values = [(sensor, value * times / over) for sensor, value in furthest]
-            yield Passing(channel.name, channel.unit, limit, bits_of(sensors), values)
+            yield Passing(channel.name, lanes[channel.name], channel.unit, limit, bits_of(sensors), values)
 
 
 @lru_cache

@@ -14,6 +14,7 @@ from oddspan.exceedances.rule import ALL, NO_ROUND, LimitVerdict, Pacing, Passin
 from oddspan.exceedances.shown import shown
 from oddspan.log.decision import ranges
 from oddspan.settings.schema import AlarmSettings
+from oddspan.site.revised import lanes_after
 
 _BATCH: Final = 1000
 
@@ -33,6 +34,9 @@ def exceedances_of(
         known.update(zip(own.names, own.numbers, strict=True))
     numbers = defaultdict(count(max(known.values(), default=-1) + 1).__next__, known)
     units = [{channel.name: channel.unit for channel in each.channels} for each in revisions]
+    lanes = list[dict[str, int]]()
+    for channels in map(list, units):
+        lanes.append(dict(zip(channels, lanes_after(lanes[-1] if lanes else {}, channels), strict=True)))
     pace = AlarmSettings().off_rounds, site.round_seconds, site.interval_seconds or site.round_seconds
     pacings, steps = [Pacing.of(*pace, each.slow) for each in revisions], RoundSteps()
 
@@ -44,6 +48,7 @@ def exceedances_of(
         passings = [
             Passing(
                 name,
+                lanes[verdict.revision][name],
                 units[verdict.revision][name],
                 each.limit,
                 bits(each.sensors),

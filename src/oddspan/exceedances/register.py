@@ -26,7 +26,7 @@ from oddspan.log.database import connect, copied
 FILE: Final = "exceedances.sqlite"
 FAULTS: Final = sqlite3.Error, zlib.error, msgspec.DecodeError, UnicodeDecodeError
 """What a file that is damaged, or cannot be written, raises."""
-_VERSION: Final = 3
+_VERSION: Final = 4
 _SCHEMA: Final = f"""
 BEGIN;
 {read_times.SCHEMA}

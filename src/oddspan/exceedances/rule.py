@@ -52,6 +52,8 @@ class Beginning(NamedTuple):
     revision: int
     pause_ms: int
     channel: str
+    lane: int
+    """It stands for the channel, whatever a revision calls that."""
 
 
 class Overrun(Struct, frozen=True, array_like=True):
@@ -75,9 +77,9 @@ class Overrun(Struct, frozen=True, array_like=True):
         return self.unit, self.limit
 
     @property
-    def side(self) -> tuple[str, str, int]:
+    def side(self) -> tuple[int, str, int]:
         """The overruns of a burst share it."""
-        return self.root.channel, self.unit, sign_of(self.limit)
+        return self.root.lane, self.unit, sign_of(self.limit)
 
     def only(self, sensors: int) -> Self:
         if (kept := self.sensors & sensors) == self.sensors:
@@ -105,7 +107,7 @@ class Overrun(Struct, frozen=True, array_like=True):
 class Burst(Struct, frozen=True, array_like=True):
     """An overrun whose root lies up to `until_ms` joins it."""
 
-    side: tuple[str, str, int]
+    side: tuple[int, str, int]
     sensors: int
     beginning: Beginning
     last_ms: int
@@ -143,6 +145,7 @@ class Passing(NamedTuple):
     """What one verdict has beyond one limit, with those of their `values` that it has."""
 
     channel: str
+    lane: int
     unit: str
     limit: LimitName
     sensors: int
@@ -184,11 +187,9 @@ class LimitVerdict(NamedTuple):
             return self.pacing.off_rounds * due_ms + due_ms // 2
 
         time_ms, revision, round_ms = self.time_ms, self.revision, max(self.step_ms, self.pacing.round_ms)
-        for channel, unit, limit, sensors, values in self.passings:
-            first, sign = (
-                Beginning(time_ms, self.round, revision, pause_ms(round_ms), channel),
-                sign_of(limit),
-            )
+        for channel, lane, unit, limit, sensors, values in self.passings:
+            first = Beginning(time_ms, self.round, revision, pause_ms(round_ms), channel, lane)
+            sign = sign_of(limit)
             peaks = {
                 each: Furthest(-sign * value, time_ms, each, revision, channel) for each, value in values
             }

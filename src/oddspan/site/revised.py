@@ -126,7 +126,8 @@ class RevisedSite(Site):
                 self.has_sides, self.fed_round_slots = previous.has_sides, previous.fed_round_slots
             was, now = (structs.asdict(site.settings.readings) for site in (previous, self))
             self._restated |= {name for name in now if now[name] != was[name]}
-            self.lanes = _lanes(previous, [channel.name for channel in self.channels])
+            lanes = {x.name: lane for x, lane in zip(previous.channels, previous.lanes, strict=True)}
+            self.lanes = lanes_after(lanes, [channel.name for channel in self.channels])
             self.lane_count = max(previous.lane_count, max(self.lanes) + 1)
             self._follow(previous, earlier._twin if earlier else previous, effect)
         else:
@@ -519,9 +520,8 @@ def _basis(site: Site) -> list[object]:
     ]
 
 
-def _lanes(previous: Site, names: Sequence[str]) -> list[int]:
-    """A new channel takes the first vacant lane."""
-    lanes = {channel.name: lane for channel, lane in zip(previous.channels, previous.lanes, strict=True)}
+def lanes_after(lanes: dict[str, int], names: Sequence[str]) -> list[int]:
+    """Those of a revision's channels, from those of the one before. A new one takes the first vacant lane."""
     taken = {lanes[name] for name in names if name in lanes}
     vacant = (lane for lane in count() if lane not in taken)
     return [lanes[name] if name in lanes else next(vacant) for name in names]
