@@ -14,8 +14,11 @@ from oddspan.protocol.medians import BLOCK_MS
 
 TIME: Final = (pl.col("block").cast(pl.Int64) * BLOCK_MS).cast(pl.Datetime("ms", "UTC")).alias("time")
 BLOCK: Final = pl.col("time").dt.epoch("ms") // BLOCK_MS
-PART_ROWS: Final = 1_200_000
-"""About so many medians are read at a time. Fewer read each tile more often."""
+PART_ROWS: Final = 96_000
+"""About so many medians are read at a time, and held for a client until it has taken them."""
+LEAST_BLOCKS: Final = 16
+"""But a part has so many, as each part opens a tile of every band of sensors."""
+_ROW_BYTES: Final = 40
 
 
 class Medians(Protocol):
@@ -34,12 +37,31 @@ class Medians(Protocol):
 
 def answer(medians: Medians, query: ArchiveQuery) -> Iterator[pl.DataFrame]:
     """There is at least one part. The rows go by time, and then by the roster."""
+    return (part for part in answering(medians, query) if part is not None)
+
+
+def answering(medians: Medians, query: ArchiveQuery) -> Iterator[pl.DataFrame | None]:
+    """It gives None between the reads of one part, so that a station can do other work meanwhile."""
     names = _chosen(medians, query)
     for blocks in windows(medians.blocks(), len(names), query):
-        step = max(PART_ROWS // max(len(blocks), 1), 1)
-        groups = (names[first : first + step] for first in range(0, len(names) or 1, step))
-        rows = pl.concat(_selected(medians.rows(group, blocks), query) for group in groups)
-        yield _wide(rows, names) if query.form == "wide" else rows.sort("time", maintain_order=True)
+        step, found = max(PART_ROWS // max(len(blocks), 1), 1), []
+        for first in range(0, len(names) or 1, step):
+            if first:
+                yield None
+            found.append(_selected(medians.rows(names[first : first + step], blocks), query))
+        yield _part(found, names, query)
+
+
+def part_bytes(sensors: int) -> int:
+    """The most that a part takes."""
+    return max(PART_ROWS, LEAST_BLOCKS * sensors) * _ROW_BYTES
+
+
+def _part(found: list[pl.DataFrame], names: list[str], query: ArchiveQuery) -> pl.DataFrame:
+    """It empties `found`, so that a slow client's rows are held once."""
+    rows = pl.concat(found)
+    found.clear()
+    return _wide(rows, names) if query.form == "wide" else rows.sort("time", maintain_order=True)
 
 
 def with_text_times(part: pl.DataFrame) -> pl.DataFrame:
@@ -65,7 +87,8 @@ def windows(blocks: NDArray[np.int64], sensors: int, query: ArchiveQuery) -> lis
     if not len(blocks):
         return [range(0)]
     starts = pl.DataFrame({"block": blocks}).select(TIME.dt.truncate(query.every)).select(BLOCK).to_numpy()
-    _, firsts = np.unique(starts.ravel() // max(PART_ROWS // max(sensors, 1), 1), return_index=True)
+    size = max(PART_ROWS // max(sensors, 1), LEAST_BLOCKS)
+    _, firsts = np.unique(starts.ravel() // size, return_index=True)
     return [range(own[0], own[-1] + 1) for own in np.split(blocks, firsts[1:])]
 
 

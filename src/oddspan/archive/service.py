@@ -150,10 +150,13 @@ class StationArchive:
         """Takes one batch of the log, and then answers if it has caught up."""
         try:
             archive = self._archive = self._archive or self._opened(self._watch.status.notes)
-            archive.advance(self._backend, notes)
+            if not archive.is_full:
+                archive.advance(self._backend, notes)
             self._notes = archive.read.notes
             if archive.should_file:
                 self._file(archive)
+            if archive.is_full and archive.read.notes < notes:
+                raise Unavailable(f"{self._path} cannot be written, and lacks the latest medians")
             return [question(archive)] if archive.read.notes >= notes else []
         except sqlite3.DatabaseError as error:
             log.error("cannot read %s: %s; filing the archive again", self._path, error)
@@ -186,7 +189,7 @@ class StationArchive:
             self._unwritten.end()
         except sqlite3.OperationalError as error:
             self._write_s = time.monotonic() + RETRY_S
-            self._unwritten.report(failed_write(self._path, error), "new medians stay in memory and the log")
+            self._unwritten.report(failed_write(self._path, error), "new medians stay in the log")
 
     def _close(self) -> None:
         if self._archive:

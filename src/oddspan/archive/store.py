@@ -34,9 +34,13 @@ USUAL_DELAY_DAYS: Final = 2
 BAND_SENSORS: Final = 128
 SPAN_BLOCKS: Final = 384
 """64 days. Larger tiles make one sensor's past slower to read, and smaller ones a month of all."""
+GROUP_BLOCKS: Final = 48
+"""Of a tile's row group, which is all that a short period has to decode. Fewer compress less."""
 UNFILED_ROWS: Final = 400_000
 UNFILED_NOTES: Final = 4000
 """A start reads up to so much of the log again. Less rewrites each tile more often."""
+MOST_UNFILED_ROWS: Final = 1_500_000
+"""While the disk takes none. They are 50 MB, and six weeks of 6,000 sensors."""
 EVER: Final = range(-(2**23), 2**24)
 """Every block that a median can have."""
 ROW: Final = pl.Schema(
@@ -152,6 +156,11 @@ class ArchiveStore:
         rows = sum(map(len, self._unfiled))
         return rows >= UNFILED_ROWS or self.read.notes - self._filed_notes >= UNFILED_NOTES
 
+    @property
+    def is_full(self) -> bool:
+        """It should take no further notes until it has filed its rows."""
+        return sum(map(len, self._unfiled)) >= MOST_UNFILED_ROWS
+
     def file(self) -> None:
         """If this fails, the rows stay in memory."""
         tile = pl.col("block") // SPAN_BLOCKS, pl.col("sensor") // BAND_SENSORS
@@ -161,7 +170,9 @@ class ArchiveStore:
             for (span, band), rows in _joined(self._unfiled).group_by(tile):
                 body = io.BytesIO()
                 filed = map(pl.read_parquet, self._tiles([span], [band]))
-                _standing(_joined([*filed, rows])).write_parquet(body)
+                standing = _standing(_joined([*filed, rows]))
+                standing = standing.sort(pl.col("block") // GROUP_BLOCKS, maintain_order=True)
+                standing.write_parquet(body, row_group_size=GROUP_BLOCKS * BAND_SENSORS)
                 db.execute("REPLACE INTO tiles VALUES (?, ?, ?, ?)", _checked((span, band), body.getvalue()))
                 tiles.setdefault(span, set()).add(band)
             bookmark = msgpack.encode(structs.replace(self.read, tiles=tiles))

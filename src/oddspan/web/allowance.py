@@ -6,6 +6,7 @@ from collections.abc import Iterator, Sequence
 from typing import Final
 
 from starlette.datastructures import Headers
+from starlette.requests import Request
 from starlette.routing import BaseRoute, Match
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
@@ -19,6 +20,7 @@ AT_ONCE: Final = 8
 """Requests of one route that are being worked on. The others wait, and cost next to nothing meanwhile."""
 UNSIZED_BYTES: Final = 4 * 2**20
 """What is reckoned for an export or a long round, which is made as it is sent."""
+_HELD: Final = "held_bytes"
 _THREADS: Final = 16
 
 
@@ -39,7 +41,7 @@ class Allowance:
         async def send_within_allowance(message: Message) -> None:
             if message["type"] == "http.response.start":
                 turn.end()
-                size_bytes = _cost_bytes(Headers(scope=message))
+                size_bytes = _cost_bytes(Headers(scope=message), scope["state"].get(_HELD, 0))
                 # The answer to an action may be long too, but it must say what was saved.
                 may_wait = scope["method"] == "GET" and size_bytes > SMALL_BYTES
                 if may_wait and not client.clients.readers.make_room(size_bytes):
@@ -65,9 +67,14 @@ class _Crowded(Exception):
     pass
 
 
-def _cost_bytes(headers: Headers) -> int:
+def reckon(request: Request, held_bytes: int) -> None:
+    """For an answer that is made as it is sent, and may hold more than `UNSIZED_BYTES` meanwhile."""
+    request.scope["state"][_HELD] = held_bytes
+
+
+def _cost_bytes(headers: Headers, held_bytes: int) -> int:
     is_stream = headers.get("content-type", "").startswith("text/event-stream")
-    return int(headers.get("content-length", 0 if is_stream else UNSIZED_BYTES))
+    return int(headers.get("content-length", 0 if is_stream else max(held_bytes, UNSIZED_BYTES)))
 
 
 def _pieces(message: Message) -> Iterator[Message]:

@@ -4,12 +4,13 @@ import asyncio
 from collections.abc import AsyncIterator, Iterator
 from typing import TYPE_CHECKING, Annotated, Final, Literal
 
-from fastapi import APIRouter, Query, Response
+from fastapi import APIRouter, Query, Request, Response
 from fastapi.responses import StreamingResponse
 
 from oddspan.api.archive import ArchiveQuery, Form
 from oddspan.api.periods import period_ms
 from oddspan.web.actions import UNKNOWN, sensor_number
+from oddspan.web.allowance import reckon
 from oddspan.web.mistakes import Moment
 from oddspan.web.service import Station
 
@@ -20,7 +21,9 @@ if TYPE_CHECKING:
 
 router = APIRouter(prefix="/api")
 
-_PIECE_CELLS: Final = 200_000
+_PIECE_CELLS: Final = 40_000
+_LEAST_ROWS: Final = 16
+"""A wide table costs more for each column than for each cell."""
 _MEDIA_TYPES: Final = {"json": "application/json", "csv": "text/csv"}
 
 
@@ -31,6 +34,7 @@ _MEDIA_TYPES: Final = {"json": "application/json", "csv": "text/csv"}
 )
 async def archive(
     station: Station,
+    request: Request,
     sensor: Annotated[list[str] | None, Query(description="Repeat it for several")] = None,
     channel: Annotated[str | None, Query(description="With neither, all sensors are given")] = None,
     since: Moment | None = None,
@@ -53,11 +57,15 @@ async def archive(
 
     def begin(store: "ArchiveStore") -> Iterator[bytes]:
         from oddspan.archive.named import LogMedians
-        from oddspan.archive.query import answer
+        from oddspan.archive.query import answering, part_bytes
 
-        return _pieces(answer(LogMedians(store, station.backend.history()), query), format)
+        history = station.backend.history()
+        reckon(request, part_bytes(len(query.sensors) or history.site.sensors))
+        return _pieces(answering(LogMedians(store, history), query), format)
 
-    first = await anext(pieces := station.archive.in_steps(begin))
+    pieces, first = station.archive.in_steps(begin), b""
+    while not first:
+        first = await anext(pieces)
 
     async def body() -> AsyncIterator[bytes]:
         yield first
@@ -67,16 +75,19 @@ async def archive(
     return StreamingResponse(body(), media_type=_MEDIA_TYPES[format])
 
 
-def _pieces(parts: Iterator["pl.DataFrame"], format: str) -> Iterator[bytes]:
-    """The first comes only once the query has proved to be sound."""
+def _pieces(parts: Iterator["pl.DataFrame | None"], format: str) -> Iterator[bytes]:
+    """All are empty until the query has proved to be sound."""
     from oddspan.archive.query import with_text_times
 
-    separator = ""
-    for number, part in enumerate(parts):
-        if number == 0:
+    separator, has_begun = "", False
+    for part in parts:
+        if part is None:
+            yield b""
+            continue
+        if not has_begun:
+            has_begun = True
             yield part.clear().write_csv().encode() if format == "csv" else b"["
-        part = with_text_times(part)
-        for rows in part.iter_slices(_PIECE_CELLS // part.width + 1):
+        for rows in map(with_text_times, part.iter_slices(max(_PIECE_CELLS // part.width, _LEAST_ROWS))):
             text = (
                 rows.write_csv(include_header=False)
                 if format == "csv"
