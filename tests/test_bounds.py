@@ -1,28 +1,18 @@
 """Live readings go first, and the work of a step is bounded by its readings. These tests time nothing."""
 
 import sqlite3
-from contextlib import closing, suppress
+from contextlib import closing
 from types import SimpleNamespace
 
 import numpy as np
-from msgspec import structs
 
 from harness.archives import FIRST_BLOCK
 from harness.feeds import Bench, wired_site
 from harness.known import known_issue, symptom
-from harness.overloads import limited_site, save_readings, time_ms
-from harness.web.fake import decide_exactly, served
-from harness.web.helpers import get
-from oddspan.api.archive import ArchiveQuery
-from oddspan.api.periods import NEVER_MS
-from oddspan.archive import query
 from oddspan.feed import process
-from oddspan.log.values import Value, encode_values
 from oddspan.medians.book import MedianBook
 from oddspan.protocol.medians import BLOCK_MS
 from oddspan.site.history import History
-from oddspan.web import sensor_values
-from oddspan.web.allowance import UNSIZED_BYTES
 
 START_S = 1_800_000_000
 
@@ -70,30 +60,3 @@ def test_a_few_fast_gauges_beside_many_slow_ones_cost_the_medians_only_their_rea
             readings += np.isfinite(values).sum()
         added_bytes = stored_bytes(db) - empty_bytes
     assert added_bytes < 200 * readings
-
-
-@known_issue("all verdicts from before round 0 are served with it, and a round is the unit of work")
-def test_a_page_of_values_is_cut_short_though_one_round_has_a_long_past(tmp_path, monkeypatch):
-    monkeypatch.setattr(sensor_values, "PAGE_BYTES", 2000)
-    with served(limited_site(tmp_path, 8), tmp_path) as cluster:
-        save_readings(cluster, np.zeros((2, 8)))
-        values = encode_values(Value(sensor, 0, None) for sensor in range(8))
-        for tick in range(1, 201):
-            verdict = decide_exactly(cluster.site, tick, np.zeros(8))
-            cluster.save_late(structs.replace(verdict, clock=7, time_ms=time_ms(-tick), values=values))
-        page = get(f"{cluster.urls[0]}/api/values")
-    assert page
-    with symptom():
-        assert len(page) < 100
-
-
-@known_issue("each reader holds a part of 1.2 million rows, and is reckoned at 4 MiB")
-def test_a_part_of_the_archive_is_no_larger_than_its_reader_is_reckoned():
-    names, asked = [f"S{number}" for number in range(6000)], []
-    medians = SimpleNamespace(channels=dict.fromkeys(names, "strain"), blocks=lambda: np.arange(2000))
-    medians.rows = lambda names, blocks: asked.append(len(names) * len(blocks)) or 1 / 0
-    with suppress(ZeroDivisionError):
-        next(query.answer(medians, ArchiveQuery((), None, -NEVER_MS, NEVER_MS)))
-    (rows,), least_row_bytes = asked, 24
-    with symptom():
-        assert rows * least_row_bytes <= UNSIZED_BYTES

@@ -8,6 +8,8 @@ from oddspan.medians.book import MedianBook
 
 SPOOL_BYTES, BOOK_BYTES = 10_000, 1000
 SMALL = {
+    "api.columns.PART_BYTES": 900,
+    "api.columns._TILE_VALUES": 11,
     "api.readings._AT_ONCE": 7,
     "api.readings._NEAR_NOTES": 4,
     "archive.drift.MOST_DRIFTS": 2,
@@ -24,6 +26,8 @@ SMALL = {
     "protocol.medians.MOST_ROWS": 15,
     "report.facts.OUTLINED_ROUNDS": 20,
     "web.exceedances.UNASKED_RECORDS": 5,
+    "web.sensor_values.LONG_VALUES": 3,
+    "web.sensor_values.TURN_BYTES": 500,
 }
 
 

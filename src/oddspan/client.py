@@ -39,7 +39,7 @@ from oddspan.api.models import (
     Status,
     Works,
 )
-from oddspan.api.periods import NEVER_MS
+from oddspan.api.periods import EVER_MS, NEVER_MS
 from oddspan.api.served import decode
 from oddspan.api.times import iso, time_ms_of
 from oddspan.api.trends import with_histograms
@@ -171,28 +171,32 @@ class StationSource:
                 yield from map(bytes, page)
                 wanted = range(decode(bytes(page[-1]), RoundsOutline).last.round + 1, wanted.stop)
 
-    def values(self, wanted: range) -> Iterator[bytes]:
+    def values(self, wanted: range, span_ms: tuple[int, int] = EVER_MS) -> Iterator[bytes]:
+        """A station of an earlier release gives those of all times."""
+        period = _period(*span_ms)
         with self._reading() as client:
             while wanted:
                 limit = min(len(wanted), _PAGE) if wanted.step == 1 else 1
-                page = self._page(client, "values", list[msgspec.Raw], after=wanted.start - 1, limit=limit)
+                page = self._page(
+                    client, "values", list[msgspec.Raw], after=wanted.start - 1, limit=limit, **period
+                )
                 if not page:
                     return
-                yield from map(bytes, page)
-                wanted = wanted[decode(bytes(page[-1]), RoundValues).round + 1 - wanted.start :]
+                yield from map(bytes, page[: bisect_left(page, wanted.stop, key=_round_of)])
+                wanted = wanted[_round_of(page[-1]) + 1 - wanted.start :]
 
     def histograms(self, wanted: range) -> Iterator[bytes]:
         with self._reading() as client:
             for number in with_histograms(wanted):
                 yield bytes(self._page(client, f"rounds/{number}/view", msgspec.Raw))
 
-    def values_of(self, sensor: str, first: int) -> Iterator[SensorValue]:
+    def values_of(self, sensor: str, first: int, span_ms: tuple[int, int] = EVER_MS) -> Iterator[SensorValue]:
         """From round `first` on. The station finds them without decoding every round."""
         with self._reading() as client:
             if self._lacks(client, "sensor/values", name=sensor, limit=0):
                 return
             while page := self._page(
-                client, "sensor/values", list[SensorValue], name=sensor, after=first - 1
+                client, "sensor/values", list[SensorValue], name=sensor, after=first - 1, **_period(*span_ms)
             ):
                 yield from page
                 first = page[-1].round + 1
@@ -249,8 +253,7 @@ class StationSource:
     def exceedances(self, since_ms: int = -NEVER_MS, until_ms: int = NEVER_MS) -> list[bytes] | None:
         """It waits for a station that is still filing them, as after an upgrade."""
         patient, found = StationSource(self._url, self._token, _FILING_S), list[bytes]()
-        ends = {"since": since_ms, "until": until_ms}
-        query = {name: iso(time_ms) for name, time_ms in ends.items() if abs(time_ms) < NEVER_MS}
+        query = _period(since_ms, until_ms)
         with self._reading() as client:
             if self._lacks(client, "exceedances", limit=0):
                 return None
@@ -369,6 +372,15 @@ class StationSource:
             raise UserError(f"{failure} {_shown(self._url)}: {error}; {cause}") from None
         except (httpx.HTTPError, msgspec.DecodeError) as error:
             raise UserError(f"{failure} {_shown(self._url)}: {error}") from None
+
+
+def _period(since_ms: int, until_ms: int) -> dict[str, str]:
+    ends = {"since": since_ms, "until": until_ms}
+    return {name: iso(time_ms) for name, time_ms in ends.items() if abs(time_ms) < NEVER_MS}
+
+
+def _round_of(values: msgspec.Raw) -> int:
+    return decode(bytes(values), RoundValues).round
 
 
 def _checked(url: str) -> str:

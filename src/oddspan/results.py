@@ -29,7 +29,7 @@ from oddspan.api.models import (
     SensorValue,
     Status,
 )
-from oddspan.api.periods import NEVER_MS, PeriodRounds, Rounds, Stretches, joined, parts_of
+from oddspan.api.periods import EVER_MS, NEVER_MS, PeriodRounds, Rounds, Stretches, joined, parts_of
 from oddspan.api.served import decode
 from oddspan.api.times import unix_ms
 from oddspan.client import StationSource
@@ -39,7 +39,6 @@ from oddspan.exports import tables
 from oddspan.exports.sources import RUN_FILES, ResultSource, RoundsOnlySource, run_source
 from oddspan.exports.stored import StoreSource
 from oddspan.log import database
-from oddspan.log.decision import ranges
 from oddspan.log.reader import StoreReader
 from oddspan.log.revisions import revision_id
 from oddspan.net.config import load_cluster
@@ -189,8 +188,8 @@ class Results:
 
     def round_values(self, rounds: Rounds | None = None) -> Iterator[RoundValues]:
         """Every saved reading once, round by round. A late one is with the round that is nearest in time."""
-        parts = parts_of(self._serving(_around(rounds)))
-        found = (decode(body, RoundValues) for part in parts for body in self._source.values(part))
+        parts, span = parts_of(self._serving(_numbers(rounds))), _period_ms(rounds)
+        found = (decode(body, RoundValues) for part in parts for body in self._source.values(part, span))
         return (each for each in found if _is_timely(each.time, rounds))
 
     def histograms(self, rounds: Rounds | None = None) -> Iterator[Histograms]:
@@ -201,10 +200,9 @@ class Results:
     def values(self, sensor: str, rounds: Rounds | None = None) -> Iterator[SensorValue]:
         """One sensor's saved values. A name that no round holds has none."""
         if isinstance(self._source, StationSource):
-            wanted = self._serving(_around(rounds))
-            found = takewhile(
-                lambda each: each.round < wanted.stop, self._source.values_of(sensor, wanted.start)
-            )
+            wanted = self._serving(_numbers(rounds))
+            own = self._source.values_of(sensor, wanted.start, _period_ms(rounds))
+            found = takewhile(lambda each: each.round < wanted.stop, own)
             return (each for each in found if each.round in wanted and _is_timely(each.time, rounds))
         return (value for each in self.round_values(rounds) for value in each.all_of(sensor))
 
@@ -394,17 +392,12 @@ def run(
     return Results(Path(out))
 
 
-def _around(rounds: Rounds | None) -> Rounds | None:
-    """Those that can bear a period's readings. One that lies between two rounds is with the nearer."""
-    if not isinstance(rounds, PeriodRounds):
-        return rounds
-    first, stop = rounds.numbers.start, rounds.numbers.stop
-    spans = ranges((), ((max(x.start - 1, first), min(x.stop + 1, stop)) for x in parts_of(rounds)))
-    return joined(range(*span) for span in spans)
+def _period_ms(rounds: Rounds | None) -> tuple[int, int]:
+    return (rounds.since_ms, rounds.until_ms) if isinstance(rounds, PeriodRounds) else EVER_MS
 
 
 def _numbers(rounds: Rounds | None) -> Rounds | None:
-    """Those that can bear a period's events. An action in a standstill or a backlog's alarm can have any."""
+    """Those that can bear a period's values and events. A late one, or one in a standstill, can have any."""
     return rounds.numbers if isinstance(rounds, PeriodRounds) else rounds
 
 

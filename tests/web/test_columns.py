@@ -31,7 +31,7 @@ def opened(path, log):
 
 def values(cache, sensor):
     blocks = (range(first, first + BLOCK) for first in range(0, 3 * BLOCK, BLOCK))
-    return [each.value.value for block in blocks for each in cache.samples(sensor, block)]
+    return [each.value.value for block in blocks for part in cache.samples(sensor, block) for each in part]
 
 
 def test_damage_anywhere_changes_no_value_and_is_mended(tmp_path):

@@ -8,7 +8,6 @@ import pytest
 from playwright.sync_api import expect
 
 import oddspan
-from harness.known import known_issue, symptom
 from harness.side_trials import START_MS, two_sided, verdict
 from harness.web.dashboard import figure, served
 from harness.web.fake import START
@@ -188,7 +187,6 @@ def test_the_dashboard_shows_the_fed_channels_before_the_mesh_has_a_round_and_th
     expect(figure(page, "Coverage, mesh")).to_contain_text("100%")
 
 
-@known_issue("a fed reading that is newer than the mesh's last round moves on to the next one")
 def test_a_client_that_pages_through_the_values_gets_no_fed_reading_twice(cluster):
     def fed_times(after):
         page = answered(f"{cluster.urls[0]}/api/values", after=after)
@@ -199,9 +197,27 @@ def test_a_client_that_pages_through_the_values_gets_no_fed_reading_twice(cluste
     got = fed_times(-1)
     save(cluster, False, [4])
     got += fed_times(3)
-    assert len(set(got)) == 2
-    with symptom():
-        assert len(got) == 2
+    assert len(set(got)) == len(got) == 2
+
+
+def test_a_late_verdict_repeats_no_reading_of_its_fed_round_though_the_mesh_has_gone_on(cluster):
+    save(cluster, False, range(2))
+    save(cluster, True, range(3), unreached=[0])
+    save(cluster, False, range(2, 12))
+    save(cluster, True, range(3), in_turn=False)
+    for name in "S1", "S3":
+        assert [each.round for each in oddspan.Results(cluster.urls[0]).values(name)] == [0, 1, 1]
+
+
+def test_the_values_of_a_period_are_found_though_the_mesh_came_to_it_after_the_feed(cluster):
+    save(cluster, False, range(2))
+    save(cluster, True, range(20))
+    save(cluster, False, range(2, 80))
+    results = oddspan.Results(cluster.urls[0])
+    period = results.select(start=minute(20), end=minute(28))
+    assert (
+        len([*results.values("S1", period)]) == len(results.frame("values", period).filter(sensor="S1")) == 5
+    )
 
 
 def test_the_values_of_a_selected_period_are_those_of_its_time(cluster):

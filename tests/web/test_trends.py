@@ -29,7 +29,7 @@ def await_filing(cluster):
     def filed():
         path = cluster.options[0].folder / sensor_values.FILE
         with suppress(sqlite3.Error), closing(connect(path, "ro")) as db:
-            return db.execute("SELECT max(key) >> 32 FROM columns").fetchone()[0]
+            return db.execute("SELECT max(key) >> 32 FROM parts").fetchone()[0]
 
     eventually(lambda: filed() == cluster.tip.rounds // VALUE_BLOCK - 1)
     eventually(lambda: http.get(f"{cluster.urls[0]}/api/alarms").is_success)

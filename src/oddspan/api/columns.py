@@ -1,33 +1,47 @@
 """The log's values, filed again by sensor, so that one sensor's past is read without decoding its rounds.
 
-Each whole block of rounds becomes a row for each sensor that has values in it, a row of the verdicts' rounds,
-times and revisions, and a row of those sensors. The file is only a cache. A row is sealed with the digests of
-its block's last round and last late verdict, which vouch for all of them. So one that is damaged, missing,
-outdated or of another log is never used: its block is read from the log, and filed again.
+A block of rounds is cut into *parts* by the size of its verdicts, so no step grows with a site or a backlog.
+A part has a row of its verdicts' rounds, times and revisions, and *tiles* of a few sensors' values each.
+A block that has ended has a row that lists its parts.
+
+The file is only a cache. A row is sealed with the digests of its last round and last late verdict, which
+vouch for all of them. So one that is damaged, missing, outdated or of another log is never used: its part is
+read from the log, and filed again.
 """
 
 import sqlite3
+import zlib
 from bisect import bisect_left
-from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing, contextmanager, suppress
+from functools import partial
+from itertools import chain
 from pathlib import Path
 from typing import Final, NamedTuple
 
-from msgspec import msgpack
+import numpy as np
+from msgspec import Struct, msgpack
+from numpy.typing import NDArray
 
-from oddspan.api.readings import SavedReadings
-from oddspan.detect.bits import Reader, Writer
+from oddspan.api.readings import LateVerdicts, SavedReadings, ServedMoment, batches
 from oddspan.log.database import StoreError, connect, translated
 from oddspan.log.record import RoundRecord, digest_of
-from oddspan.log.values import Value, decode_values, encode_values
+from oddspan.log.values import Value, value_at
 from oddspan.runtime.trouble import lacks_room
 
-_SCHEMA: Final = "CREATE TABLE IF NOT EXISTS columns (key INTEGER PRIMARY KEY, seal BLOB, body BLOB)"
-_HEADS: Final = 2**32 - 1
-"""In place of a sensor's number, for the row of times and revisions."""
-_SENSORS: Final = _HEADS - 1
+PART_BYTES: Final = 256 * 1024
+"""Of stored verdicts, which is at most 700,000 readings. Less gives a sensor's past more rows to read."""
+_TILE_VALUES: Final = 2048
+"""More are slower to read, and fewer compress less."""
+_ROUNDS_AT_ONCE: Final = 32
+_SCHEMA: Final = """DROP TABLE IF EXISTS columns;
+CREATE TABLE IF NOT EXISTS parts (key INTEGER PRIMARY KEY, seal BLOB, body BLOB)"""
+_LIST: Final = 2**20 - 1
+"""In place of a part's number, for the row that lists a block's parts."""
+_HEAD: Final = 2**12 - 1
+"""In place of a tile's number."""
 _SEAL_BYTES: Final = 8
+_Rows = dict[int, bytes]
 
 
 class FiledValue(NamedTuple):
@@ -37,8 +51,27 @@ class FiledValue(NamedTuple):
     value: Value
 
 
+class _PartHead(Struct, array_like=True):
+    verdicts: list[tuple[int, int, int]]
+    """The round, time and revision of each."""
+    last_sensors: list[int]
+    """Of each tile."""
+
+
+class _BlockPart(NamedTuple):
+    key: int
+    tip: bytes
+    """With which its rows are sealed."""
+    moments: Callable[[], list[ServedMoment]]
+    is_final: bool = True
+    """No further round can join it."""
+
+
 class ValueColumns:
-    """For one thread at a time. `entries` reads all of some saved rounds, or raises."""
+    """For one thread at a time. `entries` reads all of some saved rounds, or raises.
+
+    The work comes as iterators, each of whose steps takes one part.
+    """
 
     def __init__(
         self,
@@ -49,76 +82,96 @@ class ValueColumns:
     ) -> None:
         self._path, self._block_rounds, self._entries, self._readings = path, block_rounds, entries, readings
 
-    def samples(self, sensor: int, rounds: range) -> list[FiledValue]:
-        """`rounds` lie within one block, and end either with it or with the log."""
-        block, beyond = divmod(rounds.stop, self._block_rounds)
-        if beyond:
-            rows = self._rows(rounds)
-        elif not (rows := self._load(block - 1, (sensor, _HEADS))):
-            if (known := self._load(block - 1, (_SENSORS,))) and sensor not in Reader(
-                known[_SENSORS]
-            ).rising():
-                return []
-            self._store(block - 1, rows := self._rows(self._rounds_of(block - 1)))
-        heads = msgpack.decode(rows[_HEADS], type=list[tuple[int, int, int]])
-        return [
-            FiledValue(*heads[place], Value(sensor, value, distance))
-            for place, value, distance in decode_values(rows.get(sensor, b""))
-            if heads[place][0] in rounds
-        ]
+    def samples(self, sensor: int, rounds: range) -> Iterator[list[FiledValue]]:
+        """`rounds` lie within one block."""
+        for part in self._parts(range(rounds.start - rounds.start % self._block_rounds, rounds.stop)):
+            found = _column(sensor, partial(self._load, part.key, part.tip))
+            if found is None:
+                rows = self._rows(part.moments())
+                if part.is_final:
+                    self._store(part.key, part.tip, rows)
+                found = _column(sensor, rows.get) or []
+            yield [each for each in found if each.round in rounds]
 
     def filed(self, saved_rounds: int) -> int:
         """How many blocks of this log are filed, given that they are filed in order."""
-        blocks = range(saved_rounds // self._block_rounds)
-        return bisect_left(blocks, True, key=lambda block: not self._load(block, (_HEADS,)))
 
-    def file(self, block: int) -> bool:
-        """Returns whether the disk took it."""
-        return bool(self._load(block, (_HEADS,))) or self._store(block, self._rows(self._rounds_of(block)))
+        def is_missing(block: int) -> bool:
+            rounds = self._rounds_of(block)
+            return not self._load(
+                _key(block, _LIST), self._tip(rounds, self._readings.late_in(rounds)), _HEAD
+            )
 
-    def _store(self, block: int, rows: dict[int, bytes]) -> bool:
+        return bisect_left(range(saved_rounds // self._block_rounds), True, key=is_missing)
+
+    def file(self, block: int) -> Iterator[bool]:
+        """Gives whether the disk took each part."""
+        for key, tip, moments, _ in self._parts(self._rounds_of(block)):
+            yield bool(self._load(key, tip, _HEAD)) or self._store(key, tip, self._rows(moments()))
+
+    def _parts(self, rounds: range) -> Iterator[_BlockPart]:
+        """Of the first rounds of a block, as they are at the first step. The last step files their list."""
+        block, late = rounds.start // self._block_rounds, self._readings.late_in(rounds)
+        has_ended, tip, tips = len(rounds) == self._block_rounds, self._tip(rounds, late), list[bytes]()
+        entries = (
+            self._entries(rounds[at : at + _ROUNDS_AT_ONCE]) for at in range(0, len(rounds), _ROUNDS_AT_ONCE)
+        )
+        cut = enumerate(batches(self._readings.moments(chain.from_iterable(entries), late), PART_BYTES))
+        if has_ended and (listed := self._load(_key(block, _LIST), tip, _HEAD)):
+            for number, own in enumerate(msgpack.decode(listed, type=list[bytes])):
+                yield _BlockPart(_key(block, number), own, partial(_skip_to, cut, number))
+            return
+        for number, moments in cut:
+            is_final = has_ended or sum(each.size_bytes for each in moments) >= PART_BYTES
+            notes = [note for each in moments for note in each.notes]
+            shape = msgpack.encode([(each.entry.round, each.time_ms, each.notes) for each in moments])
+            tips.append(digest_of("part", shape + moments[-1].entry.digest + self._readings.seal(notes)))
+            yield _BlockPart(_key(block, number), tips[-1], moments.copy, is_final)
+        if has_ended:
+            self._store(_key(block, _LIST), tip, {_HEAD: msgpack.encode(tips)})
+
+    def _rows(self, moments: list[ServedMoment]) -> _Rows:
+        verdicts, tables = list[tuple[int, int, int]](), [np.empty((4, 0), np.int64)]
+        for brought in chain.from_iterable(self._readings.brought(moments)):
+            tables.append(np.vstack([brought.values, np.full(brought.values.shape[1], len(verdicts))]))
+            verdicts.append((brought.round, brought.time_ms, brought.verdict.revision))
+        table = np.concatenate(tables, axis=1)
+        del tables
+        order = np.argsort(table[0], kind="stable")
+        sensors, size = table[0, order], max(_TILE_VALUES, len(order) // (_HEAD - 1) + 1)
+        last_sensors = np.union1d(sensors[size - 1 :: size], sensors[-1:])
+        tiles = np.split(order, sensors.searchsorted(last_sensors, "right"))[:-1]
+        rows = {number: _packed(table[:, each]) for number, each in enumerate(tiles)}
+        return rows | {_HEAD: zlib.compress(msgpack.encode(_PartHead(verdicts, last_sensors.tolist())), 1)}
+
+    def _store(self, key: int, tip: bytes, rows: _Rows) -> bool:
         """The log has first call on the disk's room."""
-        tip = self._tip(block)
-        sealed = ((_key(block, each), _seal(tip, each, rows[each]), rows[each]) for each in sorted(rows))
+        sealed = ((key + each, _seal(tip, each, rows[each]), rows[each]) for each in sorted(rows))
         if lacks_room(self._path):
             return False
         try:
             with self._database() as db, db:
                 db.execute("BEGIN")
-                db.executemany("REPLACE INTO columns VALUES (?, ?, ?)", sealed)
+                db.execute("DELETE FROM parts WHERE key BETWEEN ? AND ?", (key, key + _HEAD))
+                db.executemany("INSERT INTO parts VALUES (?, ?, ?)", sealed)
         except StoreError:
             return False
         return True
 
-    def _rows(self, rounds: range) -> dict[int, bytes]:
-        """A column is coded like a round's values, with places among the verdicts for sensors' numbers."""
-        heads, columns = list[tuple[int, int, int]](), defaultdict[int, list[Value]](list)
-        for entry in self._entries(rounds):
-            for brought in self._readings.of_round(entry):
-                for sensor, value, distance in brought.values.values():
-                    columns[sensor].append(Value(len(heads), value, distance))
-                heads.append((brought.round, brought.time_ms, brought.verdict.revision))
-        rows, sensors = {sensor: encode_values(column) for sensor, column in columns.items()}, Writer()
-        sensors.rising(sorted(rows))
-        return rows | {_HEADS: msgpack.encode(heads), _SENSORS: sensors.to_bytes()}
-
-    def _load(self, block: int, sensors: Sequence[int]) -> dict[int, bytes]:
-        """All of these rows, or none."""
-        tip, rows = self._tip(block), {}
+    def _load(self, key: int, tip: bytes, row: int) -> bytes | None:
         with suppress(StoreError), self._database() as db:
-            for sensor in sensors:
-                query = "SELECT seal, body FROM columns WHERE key = ?"
-                for seal, body in db.execute(query, (_key(block, sensor),)).fetchall():
-                    if seal == _seal(tip, sensor, body):
-                        rows[sensor] = body
-        return rows if len(rows) == len(sensors) else {}
+            for seal, body in db.execute(
+                "SELECT seal, body FROM parts WHERE key = ?", (key + row,)
+            ).fetchall():
+                if seal == _seal(tip, row, body):
+                    return bytes(body)
+        return None
 
     def _rounds_of(self, block: int) -> range:
         return range(block * self._block_rounds, (block + 1) * self._block_rounds)
 
-    def _tip(self, block: int) -> bytes:
-        rounds = self._rounds_of(block)
-        return self._entries(rounds[-1:])[0].digest + self._readings.seal(rounds)
+    def _tip(self, rounds: range, late: LateVerdicts) -> bytes:
+        return self._entries(rounds[-1:])[0].digest + self._readings.seal(late["note"])
 
     @contextmanager
     def _database(self) -> Iterator[sqlite3.Connection]:
@@ -135,10 +188,40 @@ class ValueColumns:
             raise
 
 
-def _key(block: int, sensor: int) -> int:
-    """By block first, so that filing only appends."""
-    return block << 32 | sensor
+def _skip_to(parts: Iterator[tuple[int, list[ServedMoment]]], number: int) -> list[ServedMoment]:
+    return next(moments for each, moments in parts if each == number)
 
 
-def _seal(tip: bytes, sensor: int, body: bytes) -> bytes:
-    return digest_of(f"{tip.hex()} {sensor}", body)[:_SEAL_BYTES]
+def _column(sensor: int, row: Callable[[int], bytes | None]) -> list[FiledValue] | None:
+    """Of one part. None if a row is lacking."""
+    if not (body := row(_HEAD)):
+        return None
+    head = msgpack.decode(zlib.decompress(body), type=_PartHead)
+    if (tile := bisect_left(head.last_sensors, sensor)) == len(head.last_sensors):
+        return []
+    if not (body := row(tile)):
+        return None
+    table = _unpacked(body)
+    own = np.flatnonzero(table[0] == sensor).tolist()
+    return [FiledValue(*head.verdicts[int(table[3, at])], value_at(table[:3], at)) for at in own]
+
+
+def _packed(table: NDArray[np.int64]) -> bytes:
+    """Neighbours differ little, so the bytes of their differences compress well, each place by itself."""
+    steps = np.diff(table, prepend=0)
+    codes = np.ascontiguousarray(steps << 1 ^ steps >> 63, "<i8")
+    return zlib.compress(codes.view(np.uint8).reshape(-1, 8).T.tobytes(), 1)
+
+
+def _unpacked(body: bytes) -> NDArray[np.int64]:
+    codes = np.frombuffer(zlib.decompress(body), np.uint8).reshape(8, -1).T.copy().view("<u8").reshape(4, -1)
+    return np.cumsum((codes >> 1).astype(np.int64) ^ -(codes & 1).astype(np.int64), axis=1)
+
+
+def _key(block: int, part: int) -> int:
+    """Of its first row. By block first, so that filing only appends."""
+    return block << 32 | part << 12
+
+
+def _seal(tip: bytes, row: int, body: bytes) -> bytes:
+    return digest_of(f"{tip.hex()} {row}", body)[:_SEAL_BYTES]

@@ -9,7 +9,7 @@ GAP: Final = msgspec.Raw(b"\0")
 """It stands for such a list. No JSON has this byte."""
 
 Items = Callable[[], Iterator[bytes]]
-"""Gives a list's items in batches, each as JSON without its brackets."""
+"""Gives a list's items in batches, each as JSON without its brackets. An empty one only ends a turn."""
 
 
 class Long:
@@ -30,8 +30,10 @@ Body = bytes | Long
 
 def bracketed(items: Items) -> Iterator[bytes]:
     yield b"["
-    for place, batch in enumerate(items()):
-        yield b"," + batch if place else batch
+    comma = b""
+    for batch in items():
+        yield batch and comma + batch
+        comma = b"," if batch else comma
     yield b"]"
 
 

@@ -13,6 +13,7 @@ from oddspan.log.decision import ranges
 
 BLOCK_ROUNDS: Final = 1024
 NEVER_MS: Final = 2**62
+EVER_MS: Final = -NEVER_MS, NEVER_MS
 _Times = Callable[[range], Sequence[int]]
 _DAMAGE: Final = DamagedRecordError, BrokenStoreError
 

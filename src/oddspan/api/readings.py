@@ -2,29 +2,44 @@
 
 A reading is a sensor, a time and a value. A late verdict is served with the round that is nearest in time,
 and adds the readings that no earlier verdict there has. Here a fed round beside a mesh counts as one of them.
+The fed side runs ahead of the mesh, so its verdicts stay with the nearest round that was saved before them.
 Until the mesh has saved round 0, they are served with a stand-in for it.
+
+One round can thus have months of readings, so the unit of all work is the *moment*: one time of one round.
 """
 
 from array import array
-from collections.abc import Callable, Iterator, Sequence
+from bisect import bisect_left
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import lru_cache
+from itertools import groupby
 from typing import Final, NamedTuple, Protocol
 
 import numpy as np
 from numpy.typing import NDArray
 
 from oddspan.api.backend import Unavailable
-from oddspan.api.periods import BLOCK_ROUNDS, NEVER_MS
+from oddspan.api.periods import BLOCK_ROUNDS, EVER_MS, NEVER_MS
 from oddspan.api.times import Times
-from oddspan.log.decision import Decision, Ranges, ranges, refused, time_of
-from oddspan.log.late import FED, LATE, encoded_verdict, is_late, is_verdict, verdict_of
+from oddspan.log.decision import Decision, Ranges, ranges, refused
+from oddspan.log.late import FED, LATE, encoded_verdict, is_late, is_verdict
 from oddspan.log.record import Note, RoundRecord
-from oddspan.log.values import Value, values_of
+from oddspan.log.values import ValueTable, value_table
 from oddspan.site.model import ranges_of
 
 _AT_ONCE: Final = 1024
+_AT_ONCE_BYTES: Final = 2**20
+"""A read of notes ends at either bound."""
+_VERDICT_BYTES: Final = 128
+"""A late verdict's size counts so much more, as even an empty one is work."""
 _NEAR_NOTES: Final = 256
 STAND_IN: Final = RoundRecord(0, b"", b"", refused(0, "the mesh has not begun").encode())
+LATE_VERDICT: Final = np.dtype(
+    [(name, np.int64) for name in ("note", "time_ms", "name")]
+    + [("round", np.int32), ("size_bytes", np.int32), ("is_late", bool)]
+)
+LateVerdicts = NDArray[np.void]
+"""Each one's note, time, name as a hash, round here and size, and whether it is no fed round."""
 
 
 class NoteLog(Protocol):
@@ -47,8 +62,31 @@ class Brought(NamedTuple):
     """With which they are served."""
     time_ms: int
     verdict: Decision
-    values: dict[int, Value]
+    values: ValueTable
     is_late: bool = True
+
+
+class ServedMoment(NamedTuple):
+    """The verdicts of one time that are served with one round, not yet read."""
+
+    entry: RoundRecord
+    time_ms: int
+    is_own: bool
+    """The round's own verdict is among them."""
+    notes: list[int]
+    size_bytes: int
+
+
+def batches(moments: Iterable[ServedMoment], most_bytes: int) -> Iterator[list[ServedMoment]]:
+    """Each ends with the moment that takes it to that size."""
+    batch, size_bytes = [], 0
+    for moment in moments:
+        batch.append(moment)
+        if (size_bytes := size_bytes + moment.size_bytes) >= most_bytes:
+            yield batch
+            batch, size_bytes = [], 0
+    if batch:
+        yield batch
 
 
 class SavedReadings:
@@ -63,17 +101,25 @@ class SavedReadings:
 
     def _forget(self) -> None:
         self._numbers = array("q")
-        """Of the notes that are late verdicts. The two arrays go by the same order."""
-        self._times_ms, self.rounds = array("q"), array("q")
-        self._truly_late = array("q")
-        """The places in those of the ones that are no fed rounds."""
+        """Of the notes that are late verdicts."""
+        self._rows = bytearray()
+        """The `LateVerdicts` that it has taken, in the same order."""
         self._ahead: dict[int, int] = {}
-        """Those that are dated after the last round, each with the rounds that were saved before it."""
+        """The rounds' own side's that are dated after the last round, with the rounds saved before each."""
+        self._early_ms, self._early_rounds = array("q"), array("q")
+        """The fed side's times that were, in rising order, and the rounds with which they have stayed."""
+        self._earliest_ms = array("q")
+        """No round of each block is earlier."""
         self._last: Note | None = None
         self._saved = 0
-        self._by_round: tuple[NDArray[np.int64], NDArray[np.int64]] | None = None
+        self._by_round: tuple[NDArray[np.int64], NDArray[np.int32]] | None = None
         self._block_ms.cache_clear()
         self._last_block_ms.cache_clear()
+
+    @property
+    def _late(self) -> LateVerdicts:
+        """A view, which nothing may keep while `_rows` grows."""
+        return np.frombuffer(self._rows, LATE_VERDICT)
 
     def advance(self, saved: int, late: int) -> bool:
         """One step on the way to a log of so many rounds and late verdicts. Returns whether more remain."""
@@ -81,77 +127,98 @@ class SavedReadings:
             self._forget()  # The log has gone on without its end.
         if len(self._numbers) < late:
             self._numbers.extend(self._further(late - len(self._numbers)))
+        taken, last_bytes = len(self._late), len(self._last.body) if self._last else _AT_ONCE_BYTES
+        count = min(_AT_ONCE, _AT_ONCE_BYTES // last_bytes + 1, max(late - taken, 0))
+        notes = [*self._notes(self._numbers[taken : taken + count])]
+        self._take_rounds(max([saved, *(each.rounds_before for each in notes)]))
+        for index, note in enumerate(notes, taken):
+            verdict = Decision.decode(encoded_verdict(note), explained=False)
+            time_ms = self._times.ms_of_round(verdict.round) if verdict.time_ms is None else verdict.time_ms
+            if verdict.fed:
+                round = self._place_fed(time_ms, note.rounds_before)
+            else:
+                round = self._place(index, time_ms, note.rounds_before)
+            row = (
+                note.number,
+                time_ms,
+                _name_of(verdict),
+                round,
+                len(note.body) + _VERDICT_BYTES,
+                is_late(note),
+            )
+            self._rows += np.array(row, LATE_VERDICT).tobytes()
+            self._last, self._by_round = note, None
+        return len(self._late) < min(late, len(self._numbers))
+
+    def _take_rounds(self, saved: int) -> None:
         if self._saved < saved:
             self._saved = saved
-            for number, before in [*self._ahead.items()]:
-                self.rounds[number] = self._place(number, self._times_ms[number], before)
-        wanted = self._numbers[len(self.rounds) : late][:_AT_ONCE]
-        for note in self._notes(wanted):
-            time_ms = self._time_ms(note)
-            self._truly_late.extend([len(self.rounds)] * is_late(note))
-            self.rounds.append(self._place(len(self.rounds), time_ms, note.rounds_before))
-            self._times_ms.append(time_ms)
-            self._last = note
-        return len(wanted) == _AT_ONCE
+            self._earliest_ms.extend([-NEVER_MS] * (saved // BLOCK_ROUNDS + 1 - len(self._earliest_ms)))
+            for index, before in [*self._ahead.items()]:
+                round = self._place(index, int(self._late["time_ms"][index]), before)
+                self._late["round"][index], self._by_round = round, None
 
     def _further(self, wanted: int) -> list[int]:
         """Where such verdicts come often, the next notes have them, and the index need not be read again."""
         first = self._numbers[-1] + 1 if self._numbers else 0
-        found = [each.number for each in self._log.notes(first, _NEAR_NOTES) if is_verdict(each)]
+        near = self._log.notes(first, _NEAR_NOTES) if wanted <= _NEAR_NOTES else ()
+        found = [each.number for each in near if is_verdict(each)]
         return found if len(found) >= wanted else [n for n in verdict_notes(self._log) if n >= first]
 
     def rounds_of_late(self, part: slice = slice(None)) -> list[int]:
         """Those with which the verdicts are served that the log counts as late."""
-        return [self.rounds[each] for each in self._truly_late[part]]
-
-    def late_in(self, rounds: range) -> list[int]:
-        """The numbers of the late verdicts that are served with these rounds, by round."""
-        order, own = self._sorted()
-        found: list[int] = order[slice(*own.searchsorted([rounds.start, rounds.stop]))].tolist()
+        found: list[int] = self._late["round"][self._late["is_late"]][part].tolist()
         return found
 
-    def served_with(self, rounds: range) -> list[int]:
+    def late_in(self, rounds: range) -> LateVerdicts:
+        """Those that are served with these rounds, by round and then in the order of their saving."""
+        order, own = self._sorted()
+        return self._late[order[_within(own, rounds)]]
+
+    def served_with(self, rounds: range) -> NDArray[np.int32]:
         """Those of these rounds that have any."""
         own = self._sorted()[1]
-        found: list[int] = np.unique(own[slice(*own.searchsorted([rounds.start, rounds.stop]))]).tolist()
-        return found
+        return np.unique(own[_within(own, rounds)])
 
-    def late_ms(self, late: int) -> int:
-        return self._times_ms[late]
+    def rounds_of_time(self, own: Iterable[range], since_ms: int, until_ms: int) -> Ranges:
+        """With which the readings of a period are served, given its `own` rounds. Its end is not included."""
+        times_ms, found = self._late["time_ms"].copy(), np.zeros(self._saved or 1, bool)
+        found[self._late["round"][(since_ms <= times_ms) & (times_ms < until_ms)]] = True
+        return ranges((), [*ranges_of(found), *((each.start, each.stop) for each in own)])
 
-    def rounds_with_late(self, since_ms: int = -NEVER_MS, until_ms: int = NEVER_MS) -> Ranges:
-        """Those with which late verdicts of that time are served. Its end is not included."""
-        times_ms, found = np.array(self._times_ms), np.zeros(self._saved or 1, bool)
-        found[np.array(self.rounds, np.int64)[(since_ms <= times_ms) & (times_ms < until_ms)]] = True
-        return ranges_of(found)
+    def seal(self, notes: Sequence[int] | NDArray[np.int64]) -> bytes:
+        """It tells these late verdicts from a further set with their last, and from those of another log."""
+        last = self._notes([int(np.max(notes))]) if len(notes) else ()
+        return b"".join([len(notes).to_bytes(8), *(note.digest for note in last)])
 
-    def seal(self, rounds: range) -> bytes:
-        """It changes whenever these rounds gain or lose a late verdict."""
-        late = self.late_in(rounds)
-        last = self._notes([self._numbers[max(late)]]) if late else ()
-        return b"".join([len(late).to_bytes(8), *(note.digest for note in last)])
+    def moments(
+        self, entries: Iterable[RoundRecord], late: LateVerdicts, span_ms: tuple[int, int] = EVER_MS
+    ) -> Iterator[ServedMoment]:
+        """Of these rounds and some of their `late_in`, by time. Only their own lie outside the span."""
+        rounds = late["round"].copy()
+        for entry in entries:
+            own_ms = self._times.ms_of([entry])[0]
+            own = late[_within(rounds, range(entry.round, entry.round + 1))]
+            yield from _moments(entry, own_ms, own, span_ms)
 
-    def of_round(self, entry: RoundRecord, late: Sequence[int] | None = None) -> list[Brought]:
-        """In the order of their times, and then of their saving. `late` chooses among its late verdicts."""
-        number, decision = entry.round, Decision.decode(entry.body, explained=False)
-        own = Brought(number, self._times.ms(number, decision.time_ms), decision, values_of(decision), False)
-        late = self.late_in(range(number, number + 1)) if late is None else late
-        # Two stations that judge one round may date it a little apart.
-        named_ms, by_time = {decision.name: own.time_ms}, {own.time_ms: [own]}
-        for each, note in zip(late, self._notes([self._numbers[each] for each in late]), strict=True):
-            verdict = verdict_of(note)
-            time_ms = named_ms.setdefault(verdict.name, self._times_ms[each])
-            earlier, values = by_time.setdefault(time_ms, []), values_of(verdict)
-            for known in (known for brought in earlier for known in brought.values.values()):
-                if known.sensor in values and values[known.sensor].value == known.value:
-                    del values[known.sensor]
-            if values:
-                earlier.append(Brought(number, time_ms, verdict, values))
-        return [brought for time_ms in sorted(by_time) for brought in by_time[time_ms]]
+    def brought(self, moments: Iterable[ServedMoment]) -> Iterator[list[Brought]]:
+        """For each moment, in the order of their saving. A late verdict that adds nothing is left out."""
+        for batch in batches(moments, _AT_ONCE_BYTES):
+            notes = {note.number: note for note in self._notes([n for each in batch for n in each.notes])}
+            for entry, time_ms, is_own, numbers, _ in batch:
+                found = [own_readings(entry, time_ms)] if is_own else []
+                for number in numbers:
+                    verdict = Decision.decode(encoded_verdict(notes[number]), explained=False)
+                    values = value_table(verdict)
+                    for earlier in found:
+                        values = _without(values, earlier.values)
+                    if values.size:
+                        found.append(Brought(entry.round, time_ms, verdict, values))
+                yield found
 
-    def _sorted(self) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
+    def _sorted(self) -> tuple[NDArray[np.int64], NDArray[np.int32]]:
         if self._by_round is None:
-            rounds = np.array(self.rounds, np.int64)
+            rounds = self._late["round"].copy()
             order = np.argsort(rounds, kind="stable")
             self._by_round = order, rounds[order]
         return self._by_round
@@ -162,32 +229,49 @@ class SavedReadings:
                 raise Unavailable("this station is copying its log again")
             yield from notes
 
-    def _time_ms(self, note: Note) -> int:
-        time_ms = time_of(encoded_verdict(note))
-        return self._times.ms_of_round(verdict_of(note).round) if time_ms is None else time_ms
-
     def _place(self, late: int, time_ms: int, before: int) -> int:
-        """The nearest round. Where the log's times repeat, it is the last such before the verdict's note."""
-        self._by_round = None
-        if not self._saved:
+        """It may repeat the readings of a round that is yet to come, and so moves on to that."""
+        round, is_final = self._nearest(time_ms, before, self._saved)
+        if is_final:
+            self._ahead.pop(late, None)
+        else:
             self._ahead[late] = before
-            return 0
-        number = self._last_until(time_ms, min(before, self._saved))
-        while number + 1 < self._saved and self._round_ms(number) < time_ms >= self._round_ms(number + 1):
+        return round
+
+    def _place_fed(self, time_ms: int, before: int) -> int:
+        """It may repeat those of an earlier verdict of its time, and so joins that."""
+        at = bisect_left(self._early_ms, time_ms)
+        if at < len(self._early_ms) and self._early_ms[at] == time_ms:
+            return self._early_rounds[at]
+        round, is_final = self._nearest(time_ms, before, before)
+        if not is_final:
+            self._early_ms.insert(at, time_ms)
+            self._early_rounds.insert(at, round)
+        return round
+
+    def _nearest(self, time_ms: int, before: int, saved: int) -> tuple[int, bool]:
+        """Of the first `saved` rounds, and whether no further one can be nearer.
+
+        Where the log's times repeat, it is the last such of the first `before`.
+        """
+        if not saved:
+            return 0, False
+        number = self._last_until(time_ms, before)
+        while number + 1 < saved and self._round_ms(number) < time_ms >= self._round_ms(number + 1):
             number += 1
-        self._ahead.pop(late, None)
-        if (behind_ms := time_ms - self._round_ms(number)) <= 0:
-            return number
-        if number + 1 == self._saved:
-            self._ahead[late] = before
-            return number
-        return number + (self._round_ms(number + 1) - time_ms < behind_ms)
+        if (behind_ms := time_ms - self._round_ms(number)) <= 0 or number + 1 == saved:
+            return number, behind_ms <= 0
+        return number + (self._round_ms(number + 1) - time_ms < behind_ms), True
 
     def _last_until(self, time_ms: int, stop: int) -> int:
         """The last round before `stop` that is no later than that, or else round 0."""
-        for first in reversed(range(0, stop, BLOCK_ROUNDS)):
-            if len(found := np.flatnonzero(self._block(first)[: stop - first] <= time_ms)):
+        blocks = np.flatnonzero(np.array(self._earliest_ms[: -(-stop // BLOCK_ROUNDS)]) <= time_ms)
+        for block in map(int, blocks[::-1]):
+            times_ms = self._block(first := block * BLOCK_ROUNDS)
+            if len(found := np.flatnonzero(times_ms[: stop - first] <= time_ms)):
                 return first + int(found[-1])
+            if len(times_ms) == BLOCK_ROUNDS:
+                self._earliest_ms[block] = times_ms.min()
         return 0
 
     def _round_ms(self, number: int) -> int:
@@ -196,3 +280,43 @@ class SavedReadings:
     def _block(self, first: int) -> NDArray[np.int64]:
         rounds = range(first, min(first + BLOCK_ROUNDS, self._saved))
         return (self._block_ms if len(rounds) == BLOCK_ROUNDS else self._last_block_ms)(rounds)
+
+
+def own_readings(entry: RoundRecord, time_ms: int) -> Brought:
+    decision = Decision.decode(entry.body, explained=False)
+    return Brought(entry.round, time_ms, decision, value_table(decision), is_late=False)
+
+
+def _name_of(verdict: Decision) -> int:
+    return hash((verdict.clock, 2 * verdict.tick))  # Python gives -1 the hash of -2.
+
+
+def _within(rising: NDArray[np.int32], rounds: range) -> slice:
+    return slice(*rising.searchsorted(np.array([rounds.start, rounds.stop], np.int32)))
+
+
+def _moments(
+    entry: RoundRecord, own_ms: int, late: LateVerdicts, span_ms: tuple[int, int]
+) -> Iterator[ServedMoment]:
+    if not len(late):
+        yield ServedMoment(entry, own_ms, True, [], len(entry.body))
+        return
+    # Two stations that judge one round may date it a little apart. The first to be saved counts.
+    names = np.append(_name_of(Decision.decode(entry.body, explained=False)), late["name"])
+    _, firsts, places = np.unique(names, return_index=True, return_inverse=True)
+    times_ms = np.append(own_ms, late["time_ms"])[firsts[places]]
+    order = np.argsort(times_ms, kind="stable")
+    order = order[(((span_ms[0] <= times_ms) & (times_ms < span_ms[1])) | (times_ms == own_ms))[order]]
+    del names, firsts, places, _
+    for time_ms, own in groupby(order, times_ms.item):
+        rows = [late.item(each - 1) for each in own if each]
+        size_bytes = sum(size for *_, size, _ in rows) + (len(entry.body) if time_ms == own_ms else 0)
+        yield ServedMoment(entry, time_ms, time_ms == own_ms, [note for note, *_ in rows], size_bytes)
+
+
+def _without(values: ValueTable, known: ValueTable) -> ValueTable:
+    if not known.size:
+        return values
+    places = np.searchsorted(known[0], values[0]).clip(max=known.shape[1] - 1)
+    fresh: ValueTable = values[:, (known[:2, places] != values[:2]).any(0)]
+    return fresh

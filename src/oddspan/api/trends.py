@@ -3,16 +3,20 @@
 from bisect import bisect_right
 from collections.abc import Iterable, Sequence
 from functools import cache, lru_cache
+from itertools import chain
 from typing import Final, NamedTuple
+
+import numpy as np
 
 from oddspan.api import models
 from oddspan.api.backend import Backend, Unavailable
 from oddspan.api.downloads import Downloads
 from oddspan.api.intervals import RoundTime, after_standstills
 from oddspan.api.periods import NEVER_MS
-from oddspan.api.readings import STAND_IN, SavedReadings
+from oddspan.api.readings import LATE_VERDICT, STAND_IN, SavedReadings
 from oddspan.api.views import Views
 from oddspan.log.record import RoundRecord
+from oddspan.log.values import value_at
 from oddspan.site.nearest import nearest
 
 POINTS: Final = 240
@@ -82,7 +86,7 @@ class Trends:
     ) -> models.Trend:
         """`others` follow its neighbours. No late reading is more than so many `seconds` before the end."""
         sites = self._backend.history().sites
-        shown = self._points(rounds[-1], (), ())[0].revision if rounds else -1
+        shown = self._points(rounds[-1], (), b"")[0].revision if rounds else -1
         site = next(each for each in sites[shown:] if sensor < each.sensors).last_with(sensor)
         views = self._views.of(site)
         others = (each for each in others if each < site.sensors)
@@ -91,7 +95,7 @@ class Trends:
         numbers = sorted({*samples, *rounds[-1:]})
         if is_fed := bool(sites[-1].is_fed([sensor])[0]):  # Its own rounds may be fewer than the mesh's.
             beside = self._readings.served_with(rounds)
-            numbers = sorted({*beside[:: len(beside) // POINTS + 1], *beside[-1:]})
+            numbers = np.union1d(beside[:: len(beside) // POINTS + 1], beside[-1:]).tolist()
         since_ms = self._views.time_ms(rounds[-1]) - 1000 * seconds if rounds and seconds else -NEVER_MS
         late = self._sampled_late(numbers, since_ms)
         points = [point for number in numbers for point in self._points(number, sensors, late[number])]
@@ -124,16 +128,16 @@ class Trends:
         resumed = self._after_standstills([point for point in points if point.is_own and not is_fed])
         return models.Trend(channel, samples.step, numbers, times, series, thresholds, resumed)
 
-    def _sampled_late(self, numbers: list[int], since_ms: int) -> dict[int, tuple[int, ...]]:
-        """By round. A backlog from before the log's first round is sampled too."""
-        time_ms = self._readings.late_ms
-        late = {
-            n: [x for x in self._readings.late_in(range(n, n + 1)) if time_ms(x) > since_ms] for n in numbers
-        }
-        times = {number: sorted({*map(time_ms, own)}) for number, own in late.items()}
-        step = 1 + sum(len(own[1:]) for own in times.values()) // POINTS
-        kept = {number: {*own[::step], self._views.time_ms(number)} for number, own in times.items() if own}
-        return {number: tuple(x for x in own if time_ms(x) in kept[number]) for number, own in late.items()}
+    def _sampled_late(self, numbers: list[int], since_ms: int) -> dict[int, bytes]:
+        """By round, as the bytes of `LateVerdicts`. A backlog from before the first round is sampled too."""
+        late = {number: self._readings.late_in(range(number, number + 1)) for number in numbers}
+        late = {number: own[own["time_ms"] > since_ms] for number, own in late.items() if len(own)}
+        times = {number: np.unique(own["time_ms"]) for number, own in late.items()}
+        step, found = 1 + sum(len(own[1:]) for own in times.values()) // POINTS, dict.fromkeys(numbers, b"")
+        for number, own in late.items():
+            kept = np.append(times[number][::step], self._views.time_ms(number))
+            found[number] = own[np.isin(own["time_ms"], kept)].tobytes()
+        return found
 
     def _after_standstills(self, points: list[Point]) -> list[int]:
         round_times = [RoundTime(point.round, point.time_ms / 1000) for point in points]
@@ -141,19 +145,23 @@ class Trends:
         saved = models.Intervals(max(former, default=0), self._downloads.saved(self._backend.site))
         return [points[at].round for at in after_standstills(round_times, self._views.site_info({}), saved)]
 
-    def _read_points(self, number: int, sensors: Sequence[int], late: Sequence[int]) -> list[Point]:
+    def _read_points(self, number: int, sensors: Sequence[int], late: bytes) -> list[Point]:
         """One for the round, and more for these sensors' late readings of other times and second values."""
-        (entry,) = saved_entries(self._backend, range(number, number + 1))
+        entries = saved_entries(self._backend, range(number, number + 1))
+        moments = self._readings.moments(entries, np.frombuffer(late, LATE_VERDICT))
         points: list[Point] = []
-        for _, time_ms, verdict, values, is_late in self._readings.of_round(entry, late):
+        for _, time_ms, verdict, values, is_late in chain.from_iterable(self._readings.brought(moments)):
             time = self._views.time_of(number, time_ms)
             blank = Point(number, time_ms, time, verdict.revision, verdict.version, not is_late, {})
             if not is_late:
                 points.append(blank)
-            for sensor in filter(values.__contains__, sensors):
+            for value in (
+                value_at(values, at) for at in np.flatnonzero(np.isin(values[0], sensors)).tolist()
+            ):
+                sensor = value.sensor
                 free = [each for each in points if each.time_ms == time_ms and sensor not in each.readings]
                 if not free:
                     points += (free := [blank._replace(readings={})])
-                saved = self._views.sensor_value(number, time_ms, verdict.revision, values[sensor])
+                saved = self._views.sensor_value(number, time_ms, verdict.revision, value)
                 free[0].readings[sensor] = _Sampled(verdict.revision, saved)
         return points

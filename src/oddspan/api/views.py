@@ -20,7 +20,7 @@ from oddspan.detect.limits import LimitName
 from oddspan.log.decision import ChannelVerdict, Decision, Ranges, count_of, members
 from oddspan.log.late import verdict_of
 from oddspan.log.record import Note, RoundRecord
-from oddspan.log.values import Value, values_of
+from oddspan.log.values import Value, value_table, values_of
 from oddspan.protocol.health import (
     BUSIEST,
     NAMED_SINGLE_PARENTS,
@@ -143,29 +143,36 @@ class Views:
         )
 
     def values(self, brought: Sequence[Brought]) -> list[bytes]:
-        """Of one round, the JSON of a `models.RoundValues` for each time and revision."""
-        alike: dict[tuple[int, int], list[Brought]] = {}
+        """Of one moment, the JSON of a `models.RoundValues` for each revision."""
+        alike: dict[int, list[Brought]] = {}
         for each in brought:
-            alike.setdefault((each.time_ms, each.verdict.revision), []).append(each)
+            alike.setdefault(each.verdict.revision, []).append(each)
         return [self._values(each) for each in alike.values()]
 
     def late_values(self, number: int, note: Note) -> bytes:
         """All the values of the late verdict that has so many before it, be they new or not."""
         verdict = verdict_of(note)
         time_ms = self.time_ms(verdict.round) if verdict.time_ms is None else verdict.time_ms
-        return self._values([Brought(number, time_ms, verdict, values_of(verdict))])
+        return self._values([Brought(number, time_ms, verdict, value_table(verdict))])
 
     def _values(self, alike: Sequence[Brought]) -> bytes:
         number, time_ms, first, *_ = alike[0]
         then = self.under(first.revision)
         sides = {each.verdict.fed for each in alike}
         channels = {x.name: models.ChannelValues([], [], []) for x in then._site.channels if x.fed in sides}
-        found = (saved for each in alike for saved in _in_roster(each.values, then._site).values())
-        for saved in sorted(found, key=lambda saved: saved.sensor):
-            channel, value, distance = then.in_units(saved)
-            channels[channel].sensors.append(then._flagged_name(saved.sensor))
-            channels[channel].values.append(value)
-            channels[channel].distances.append(distance)
+        table = np.concatenate([each.values for each in alike], axis=1)
+        table = table[:, np.argsort(table[0], kind="stable")]
+        table = table[:, (table[0] >= 0) & (table[0] < then._site.sensors)]
+        table = table[:, then._site.in_use(table[0])]
+        indices = then._site.channels_of(table[0])
+        for index in np.unique(indices).tolist():
+            sensors, values, distances = table[:, indices == index].tolist()
+            times, over = then._steps[index]
+            channels[then._site.channels[index].name] = models.ChannelValues(
+                [*map(then._flagged_name, sensors)],
+                [steps * times / over for steps in values],
+                [None if steps < 0 else steps * times / over for steps in distances],
+            )
         lines = [models.Line(then._site.names[sensor], *read_line(line)) for sensor, line in first.lines]
         time = self._times.of_record(number, time_ms)
         return msgspec.json.encode(models.RoundValues(number, time, channels, lines, first.revision))
@@ -447,10 +454,7 @@ class Views:
 
 def values_in_roster(decision: Decision, site: Site) -> dict[int, Value]:
     """An earlier version could save another sensor's value, and a saved round never changes."""
-    return _in_roster(values_of(decision), site)
-
-
-def _in_roster(saved: dict[int, Value], site: Site) -> dict[int, Value]:
+    saved = values_of(decision)
     numbers = [sensor for sensor in saved if 0 <= sensor < site.sensors]
     return {sensor: saved[sensor] for sensor in compress(numbers, site.in_use(numbers).tolist())}
 

@@ -10,7 +10,7 @@ import msgspec
 
 from oddspan.api.archive import ArchiveQuery
 from oddspan.api.models import ChannelValues, Histograms, Overview, Round, RoundValues, Verdict
-from oddspan.api.periods import NEVER_MS, stretches_in
+from oddspan.api.periods import EVER_MS, NEVER_MS, stretches_in
 from oddspan.api.served import decode
 from oddspan.api.times import time_ms_of
 from oddspan.errors import UserError
@@ -42,8 +42,11 @@ class ResultSource(Protocol):
     def outlines(self, wanted: range) -> Iterator[bytes]:
         """Those that begin in these rounds, in order. It may have none."""
 
-    def values(self, wanted: range) -> Iterator[bytes]:
-        """At least one `RoundValues` for each round. Here `wanted` may have a step."""
+    def values(self, wanted: range, span_ms: tuple[int, int] = EVER_MS) -> Iterator[bytes]:
+        """At least one `RoundValues` for each round. It may leave out those of other times.
+
+        Here `wanted` may have a step, if there is no span.
+        """
 
     def histograms(self, wanted: range) -> Iterator[bytes]:
         """Of a few of these rounds, as `Histograms` or a wider model. It may have none."""
@@ -101,8 +104,9 @@ class RunSource:
     def outlines(self, wanted: range) -> Iterator[bytes]:
         return iter(())
 
-    def values(self, wanted: range) -> Iterator[bytes]:
-        return islice(self._lines("values"), wanted.start, wanted.stop, wanted.step)
+    def values(self, wanted: range, span_ms: tuple[int, int] = EVER_MS) -> Iterator[bytes]:
+        lines = islice(self._lines("values"), wanted.start, wanted.stop, wanted.step)
+        return (each for each in lines if span_ms == EVER_MS or span_ms[0] <= time_ms_of(each) < span_ms[1])
 
     def histograms(self, wanted: range) -> Iterator[bytes]:
         return (
@@ -176,7 +180,7 @@ class RoundsOnlySource(RunSource):
         # A later key overrules this one.
         return (line.replace(b"{", b'{"revision":0,', 1) for line in super().rounds(wanted))
 
-    def values(self, wanted: range) -> Iterator[bytes]:
+    def values(self, wanted: range, span_ms: tuple[int, int] = EVER_MS) -> Iterator[bytes]:
         for line in islice(self.rounds(wanted), 0, None, wanted.step):
             round = decode(line, Round)
             channels = {name: _listed_values(verdict) for name, verdict in round.channels.items()}

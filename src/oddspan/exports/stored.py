@@ -17,7 +17,7 @@ from oddspan.api.downloads import Downloads
 from oddspan.api.fetches import FetchViews
 from oddspan.api.long import whole
 from oddspan.api.models import Intervals, Overview
-from oddspan.api.periods import NEVER_MS, Periods
+from oddspan.api.periods import EVER_MS, NEVER_MS, Periods
 from oddspan.api.readings import STAND_IN, SavedReadings, verdict_notes
 from oddspan.api.revisions import RevisionViews
 from oddspan.api.times import Times
@@ -135,10 +135,16 @@ class StoreSource:
             for each in takewhile(lambda each: each.first in wanted, found):
                 yield self._views.outline(each, *self._reader.rounds(each.last, 1))
 
-    def values(self, wanted: range) -> Iterator[bytes]:
+    def values(self, wanted: range, span_ms: tuple[int, int] = EVER_MS) -> Iterator[bytes]:
         with self._reading():
-            for entry in self._entries(wanted) if self.saved() else [STAND_IN] * len(wanted):
-                yield from self._views.values(self._readings.of_round(entry))
+            readings, parts = self._readings, [wanted]
+            if span_ms != EVER_MS:
+                spans = readings.rounds_of_time(self.period(*span_ms), *span_ms)
+                parts = [range(max(first, wanted.start), min(stop, wanted.stop)) for first, stop in spans]
+            for part in parts:
+                entries = self._entries(part) if self.saved() else [STAND_IN] * len(part)
+                for brought in readings.brought(readings.moments(entries, readings.late_in(part), span_ms)):
+                    yield from self._views.values(brought)
 
     def late_rounds(self) -> Iterator[int]:
         with self._reading():

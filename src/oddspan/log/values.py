@@ -9,6 +9,9 @@ from numpy.typing import NDArray
 from oddspan.detect.bits import Reader, Writer
 from oddspan.log.decision import Decision
 
+ValueTable = NDArray[np.int64]
+"""A column for each `Value`. A distance that is not known is -1."""
+
 
 class Value(NamedTuple):
     """In sensor numbers and steps."""
@@ -58,20 +61,37 @@ def values_of(decision: Decision) -> dict[int, Value]:
 
 
 def value_columns(decision: Decision) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
-    """The sensors and the values of `values_of`, by rising sensor, in a tenth of its time."""
-    listed = sorted((each.sensor, each.value) for each in _listed(decision).values())
-    known, own = np.array(listed, np.int64).reshape(-1, 2).T
+    """The first two rows of its `value_table`."""
+    sensors, values = _table(decision, 2)
+    return sensors, values
+
+
+def value_table(decision: Decision) -> ValueTable:
+    """What `values_of` gives, by rising sensor, in a tenth of its time and memory."""
+    return _table(decision, 3)
+
+
+def value_at(table: ValueTable, column: int) -> Value:
+    sensor, value, distance = table[:, column].tolist()
+    return Value(sensor, value, None if distance < 0 else distance)
+
+
+def _table(decision: Decision, rows: int) -> ValueTable:
+    each_listed = sorted(
+        (s, value, -1 if gap is None else gap) for s, value, gap in _listed(decision).values()
+    )
+    listed = np.array(each_listed, np.int64).reshape(-1, 3).T[:rows]
     if not decision.values:
-        return known, own
+        return listed
     source = Reader(decision.values)
     count, first = source.number(), source.signed(8)  # As `Reader.rising`, but with no loop in Python.
-    sensors = first + np.append(0, np.cumsum(np.asarray(source.rice_array(count - 1)) + 1))
-    values = source.signed(10) + np.asarray(source.rice_array(count))
-    places = np.searchsorted(sensors, known)
-    is_new = np.append(sensors, -1)[places] != known
-    if not is_new.any():
-        return sensors, values
-    return np.insert(sensors, places[is_new], known[is_new]), np.insert(values, places[is_new], own[is_new])
+    table = np.empty((rows, count), np.int64)
+    table[0] = first + np.append(0, np.cumsum(np.asarray(source.rice_array(count - 1)) + 1))
+    for row, lowest in zip(table[1:], (source.signed(10), -1), strict=False):
+        row[:] = lowest + np.asarray(source.rice_array(count))
+    places = np.searchsorted(table[0], listed[0])
+    is_new = np.append(table[0], -1)[places] != listed[0]
+    return np.insert(table, places[is_new], listed[:, is_new], axis=1) if is_new.any() else table
 
 
 def _listed(decision: Decision) -> dict[int, Value]:

@@ -2,23 +2,24 @@
 
 import asyncio
 from itertools import islice
+from math import inf
 from typing import Annotated, Final
 
 from fastapi import APIRouter, HTTPException, Query, Response
 
 from oddspan.alarms.notes import Pin
+from oddspan.api.long import Body, Long
 from oddspan.api.models import PinChange, RoundsOutline, RoundValues, SensorValue, Trend, Watched
-from oddspan.api.periods import period_ms
+from oddspan.api.periods import EVER_MS, period_ms
 from oddspan.api.trends import POINTS, saved_entries
 from oddspan.history.index import AlarmIndex
 from oddspan.history.outlines import StoredOutline
-from oddspan.log.decision import ranges
 from oddspan.web.actions import UNKNOWN, Key, Signed, known_sensor, nonce_for, save_once, sensor_number
 from oddspan.web.mistakes import Moment
-from oddspan.web.pages import JsonPage
+from oddspan.web.pages import JsonPage, streamed
 from oddspan.web.routes_alarms import Number
 from oddspan.web.routes_rounds import MAX_PAGE, After, AfterLate, Limit
-from oddspan.web.service import Station, answer
+from oddspan.web.service import Station, WebService, answer
 from oddspan.web.turns import in_turn
 
 router = APIRouter(prefix="/api")
@@ -34,15 +35,34 @@ class Pinning(Signed):
 
 
 @router.get("/values", response_model=list[RoundValues])
-async def values(station: Station, after: After = -1, limit: Limit = 100) -> Response:
+async def values(
+    station: Station,
+    after: After = -1,
+    limit: Limit = 100,
+    since: Moment | None = None,
+    until: Annotated[Moment | None, Query(description="Not included")] = None,
+) -> Response:
     """Every exact value that is saved, round by round, with those that late verdicts have added.
 
-    `limit` counts rounds. Only an empty page means that there are no more.
+    `limit` counts rounds. A period chooses the rounds that have values of that time, and leaves out their
+    late ones of other times. Only an empty page means that there are no more.
     """
-    await station.catch_up(after + 2)
-    rounds = range(after + 1, station.sensor_values.rounds)[: min(limit, MAX_PAGE)]
+    span_ms = period_ms(since, until)
+    # Until the log's end, a further round may yet be of that period.
+    await station.catch_up(after + 2 if span_ms == EVER_MS else inf)
+    wanted = await _rounds_with(station, after, span_ms)
+    page = await station.sensor_values.of_rounds(wanted, span_ms, min(limit, MAX_PAGE))
+    return streamed(page) if isinstance(page, Long) else JsonPage(page)
+
+
+async def _rounds_with(station: WebService, after: int, span_ms: tuple[int, int]) -> list[range]:
+    """Those after that one with which values of that time may be served."""
+    saved, spans = station.watch.rounds, [(0, station.sensor_values.rounds)]
     await station.sensor_values.take_late()
-    return JsonPage(await station.sensor_values.of_rounds(rounds))
+    if span_ms != EVER_MS:
+        period = await asyncio.to_thread(station.periods.find, saved, *span_ms)
+        spans = await in_turn(station.readings.rounds_of_time, period, *span_ms)
+    return [range(max(first, after + 1), stop) for first, stop in spans if stop > after + 1]
 
 
 @router.get("/outlines", response_model=list[RoundsOutline])
@@ -87,20 +107,14 @@ async def sensor_values(
     """One sensor's saved values, in order. Only an empty page means that there are no more."""
     sensor = await known_sensor(station, name)
 
-    async def page() -> list[SensorValue]:
+    async def page() -> list[Body]:
         valued = await station.ask(lambda index: index.rounds_with_values(sensor, after + 1))
-        saved, values = station.watch.rounds, station.sensor_values
-        await values.take_late()
-        span_ms = period_ms(since, until)
-        spans = [(0, values.rounds)]
-        if since or until:
-            period = await asyncio.to_thread(station.periods.find, saved, *span_ms)
-            late = await in_turn(station.readings.rounds_with_late, *span_ms)
-            spans = ranges((), [*late, *((each.start, each.stop) for each in period)])
-        wanted = [range(max(first, after + 1), stop) for first, stop in spans]
-        return await values.page(sensor, valued, wanted, span_ms, min(limit, MOST_VALUES))
+        wanted = await _rounds_with(station, after, span_ms := period_ms(since, until))
+        found = await station.sensor_values.page(sensor, valued, wanted, span_ms, min(limit, MOST_VALUES))
+        return [found] if found else []
 
-    return answer(await station.up_to_date(page))
+    (body,) = await station.up_to_date(page) or [b"[]"]
+    return streamed(body) if isinstance(body, Long) else answer(body)
 
 
 @router.get("/sensor/trend", response_model=Trend, responses=UNKNOWN)
