@@ -14,6 +14,7 @@ MIXES = [
     (3, "damage overloads blackout from_before dying_mesh no_caches no_keep_newer add respell"),
     (4, "damage drift cold tilts backlog dated_mesh discard retire"),
     (5, "damage overloads outages late dead_mesh small_spool"),
+    (2, "live_mesh follower"),
     (1010, "damage from_before"),
     (3038, "overloads rename"),
 ]
@@ -21,7 +22,6 @@ OPEN = [
     (2006, "overloads outages dated_mesh", "report's alarms", "a reset bears the dated mesh's time"),
     (3029, "damage shuffled dead_mesh discard", "report's alarms", "a report has an alarm that was over"),
     (3052, "outages blackout tilts live_mesh", "report's availability", "slow gauges count otherwise"),
-    (2, "live_mesh follower", "values served twice", "a fed value moves to the mesh's next round"),
 ]
 """The tellings that still fail: a seed, its traits and ways, the one figure that is wrong, and why."""
 
