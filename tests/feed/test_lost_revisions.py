@@ -289,7 +289,6 @@ def test_live_records_are_judged_once_the_site_that_a_restore_lost_is_saved_agai
         assert any(each.tick >= 3 and each.covered == 8 for each in verdicts)
 
 
-@known_issue("a revision that comes after its round was judged early counts only from the next round")
 def test_a_new_zero_counts_at_once_though_an_overload_had_its_round_judged_early(begin, path, tmp_path):
     more = "high_high = 800"
     bench, logger = begin(more=more, columns={"zero": 0})
@@ -309,11 +308,9 @@ def test_a_new_zero_counts_at_once_though_an_overload_had_its_round_judged_early
     bench.save()
     saved = {x for each, _ in bench.saved for x in readings(each)}
     assert 950 in saved
-    with symptom():
-        assert saved == {600, 950}
+    assert saved == {600, 950}
 
 
-@known_issue("a round's records are ranked by the latest slope, and not by that of their own revision")
 def test_an_overload_in_a_backlog_is_saved_though_its_gauge_has_a_new_slope(tmp_path):
     more = 'high_high = 800\n[sources.pier]\npaths = ["../pier.csv"]\ntemperature_column = "T"'
     site, path = wired_site(tmp_path / "site", more=more, columns={"per_kelvin": 0}), tmp_path / "pier.csv"
@@ -330,5 +327,4 @@ def test_an_overload_in_a_backlog_is_saved_though_its_gauge_has_a_new_slope(tmp_
             bench.save()
         saved = [x for each, _ in bench.saved for x in readings(each)]
     assert saved.count(600) > 3
-    with symptom():
-        assert 950 in saved
+    assert 950 in saved

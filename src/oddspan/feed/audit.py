@@ -6,8 +6,9 @@ round, and judges all that it has and the log lacks.
 
 import numpy as np
 
-from oddspan.feed.cells import RoundRecords, packed
+from oddspan.feed.cells import RoundRecords
 from oddspan.feed.spool import FeedSpool, RevisionInterval
+from oddspan.feed.stored_rounds import packed
 from oddspan.protocol.fed import LogEntry, LogPage
 from oddspan.protocol.messages import Saved
 from oddspan.protocol.names import merged

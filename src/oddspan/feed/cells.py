@@ -4,10 +4,9 @@ A sensor has a *column* there, by its name. Its number would not do, as a restor
 Values are raw, and keep the label of their unit, so they mean the same under any revision.
 """
 
-import zlib
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from dataclasses import dataclass, replace
-from typing import Final, NamedTuple, TypeVar
+from typing import Final, NamedTuple, Protocol, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -16,30 +15,45 @@ from oddspan.feed import extremes, rivals
 from oddspan.feed.lateness import Lateness
 from oddspan.feed.notices import Notices
 from oddspan.feed.spool import FeedSpool, Layer
+from oddspan.feed.stored_rounds import (
+    CELL,
+    LAYERS,
+    STORED,
+    Cells,
+    Chosen,
+    Ints,
+    SparseCells,
+    TouchedCells,
+    no_records,
+    runs,
+    unpacked,
+)
 from oddspan.readings.timeline import Timeline
 from oddspan.readings.times import SECOND_US, Times, as_datetime
 from oddspan.settings.schema import SLOTS_PER_SECOND
 from oddspan.site.model import Site
 
 KEPT_BYTES: Final = 256 << 20
-"""Of judged rounds' records, among which late ones are judged."""
+"""Of judged rounds' records, among which late ones are judged, if every cell has one."""
 STEP_CELLS: Final = 1 << 17
-FIELDS: Final = "place, opened_s, touched_s, covered, doubted, unheard, labels, cells"
-_STORED: Final = np.dtype([("offset_s", "<f4"), ("value", "<f8")])
-"""A sensor's record, and how long after the round's time it was taken. Both are NaN without one."""
-_CELL: Final = np.dtype([*_STORED.descr, ("label", "<u2")])
-_OF_A_CELL: Final = ["offset_s", "value", "label"]
-_RECORD: Final = np.dtype([*_CELL.descr, ("celsius", "<f8")])
+_LOADED_CELLS: Final = 1 << 21
+"""A few arrivals for each of many full rounds have them all read."""
+FIELDS: Final = "place, opened_s, touched_s, covered, doubted, unheard, keys, labels, cells"
+_OF_A_CELL: Final = "offset_s", "value", "label"
+_RECORD: Final = np.dtype([*CELL.descr, ("celsius", "<f8")])
 """With the temperature of its own time, if that is known."""
-_NO_RECORD: Final = np.array((np.nan, np.nan, 0), _CELL)
 
-Cells = NDArray[np.void]
-Chosen = NDArray[np.bool_]
-Takers = Callable[
-    [NDArray[np.int64], NDArray[np.int64], NDArray[np.uint16], NDArray[np.float32]], NDArray[np.int64]
-]
-"""From readings' places, columns, labels and offsets to the revisions that they go by."""
 _Each = TypeVar("_Each", bound=np.generic)
+
+
+class RecordTerms(Protocol):
+    def takers(
+        self, places: Ints, columns: Ints, labels: NDArray[np.uint16], offsets_s: NDArray[np.float32]
+    ) -> Ints:
+        """The revision that each reading goes by."""
+
+    def slopes(self, revisions: Ints, columns: Ints) -> NDArray[np.float64]:
+        """Each one's `per_kelvin` under that revision."""
 
 
 class Taken(NamedTuple):
@@ -80,15 +94,17 @@ class OpenRound:
         if columns.all():
             return self
         recalled = None if self.recalled is None else np.where(columns, self.recalled, np.nan)
-        return replace(self, cells=np.where(columns[:, None], self.cells, _NO_RECORD), recalled=recalled)
+        cells = no_records(len(columns))
+        for field in _OF_A_CELL:
+            np.copyto(cells[field], self.cells[field], where=columns[:, None])
+        return replace(self, cells=cells, recalled=recalled)
 
 
 class _Arrivals(NamedTuple):
-    """Records that have just been read."""
+    """Records that have just been read, by their rounds, and within one as they came."""
 
-    rows: NDArray[np.int64]
-    """Each one's round, by its index among those that are loaded."""
-    sensors: NDArray[np.int64]
+    places: Ints
+    sensors: Ints
     new: Cells
     behind: Chosen
     """It came after a later one of its sensor."""
@@ -97,13 +113,10 @@ class _Arrivals(NamedTuple):
     returns: Chosen
     """Its time is not that of the one before."""
 
-    def cells_in(self, rounds: list[OpenRound], layer: int) -> Cells:
-        return _records_of(np.array([each.cells for each in rounds])[self.rows, self.sensors], layer)
-
-    def by_round(self, rounds: list[OpenRound], chosen: Chosen) -> Iterator[tuple[int, Chosen]]:
+    def by_round(self, chosen: Chosen) -> Iterator[tuple[int, Ints]]:
         """Each place that has any of those, with its own."""
-        for row in np.unique(self.rows[chosen]).tolist():
-            yield rounds[row].place, chosen & (self.rows == row)
+        found = np.flatnonzero(chosen)
+        return ((place, found[own]) for place, own in runs(self.places[found]))
 
 
 class RoundRecords:
@@ -134,8 +147,8 @@ class RoundRecords:
         self.lateness.revise(site, self.width)
         self.latest_us = np.zeros(self.width, np.int64)
         """By column, the time of its latest record."""
-        self._last_us = np.zeros((len(Layer), self.width), np.int64)
-        *_, self._per_kelvin, self._resolutions = map(self.spread, site.gauging(np.arange(site.sensors)))
+        self._last_us = np.zeros((LAYERS, self.width), np.int64)
+        self._resolutions = self.spread(site.gauging(np.arange(site.sensors))[-1])
 
     def spread(self, by_number: NDArray[_Each]) -> NDArray[_Each]:
         by_column = np.zeros(self.width, by_number.dtype)
@@ -149,12 +162,12 @@ class RoundRecords:
     def time_us(self, place: int) -> int:
         return (self._state.phase_us or 0) + place * self.round_us
 
-    def take(self, layer: int, taken: Taken, now_s: float, late_s: float | None, takers: Takers) -> None:
+    def take(self, layer: int, taken: Taken, now_s: float, late_s: float | None, terms: RecordTerms) -> None:
         """Records of one source, which may state its own lateness."""
         self.lateness.hear(layer, self.columns[taken.sensors], late_s, now_s)
-        self.put(layer, taken, now_s, takers)
+        self.put(layer, taken, now_s, terms)
 
-    def put(self, layer: int, taken: Taken, now_s: float, takers: Takers) -> None:
+    def put(self, layer: int, taken: Taken, now_s: float, terms: RecordTerms) -> None:
         state, taken = self._state, taken.only(taken.times >= self._spool.since_us)
         times, sensors = taken.times, self.columns[taken.sensors]
         if not len(times):
@@ -168,53 +181,60 @@ class RoundRecords:
         new["offset_s"] = self.timeline.offsets(times) / SECOND_US
         new["value"], new["label"], new["celsius"] = taken.values, taken.labels, taken.celsius
         self._keep_blanked(taken, places)
-        own, rows = np.unique(places, return_inverse=True)
-        self.stirred.update(own.tolist())
-        size, gaps_us = STEP_CELLS // self.width + 1, rivals.gaps_us(times, sensors, self._last_us[layer])
+        gaps_us = rivals.gaps_us(times, sensors, self._last_us[layer])
         # A fast logger's record comes soon after the one before, or with the very same time.
         returns, apart = gaps_us != 0, ((gaps_us < 0) | (gaps_us >= self.round_us)) & (gaps_us != times)
         behind = rivals.behind(self._spool.db, layer, times, sensors)
-        for first in range(0, len(own), size):
-            part = (rows >= first) & (rows < first + size)
-            rounds = [self.load(place) for place in own[first : first + size].tolist()]
-            came = _Arrivals._make(x[part] for x in (rows - first, sensors, new, behind, apart, returns))
-            before = came.cells_in(rounds, layer)
-            is_contested = np.bincount(came.rows * self.width + came.sensors).max() > 1
-            if is_contested := is_contested or not np.isnan(before["offset_s"]).all():
-                self._set_aside(rounds, layer, came, now_s)
-            self._merge(rounds, layer, came, now_s)
-            if is_contested and layer == Layer.READINGS:
-                self._keep_extremes(rounds, came, before, now_s, takers)
+        order = np.argsort(places, kind="stable")
+        arrivals = _Arrivals._make(x.take(order) for x in (places, sensors, new, behind, apart, returns))
+        rounds, size = runs(arrivals.places), _LOADED_CELLS // self.width + 1
+        self.stirred.update(place for place, _ in rounds)
+        for part in (rounds[first : first + size] for first in range(0, len(rounds), size)):
+            own = slice(part[0][1].start, part[-1][1].stop)
+            self._put(layer, _Arrivals._make(each[own] for each in arrivals), now_s, terms)
+
+    def _put(self, layer: int, came: _Arrivals, now_s: float, terms: RecordTerms) -> None:
+        keys, slots = np.unique(came.places * self.width + came.sensors, return_inverse=True)
+        touched = TouchedCells(self._spool.db, self.width, *np.divmod(keys, self.width))
+        if len(keys) == len(slots) and np.isnan(touched.cells["offset_s"][:, layer]).all():
+            return self._merge(touched, slots, layer, came, now_s)
+        before = _records_of(touched.cells, layer)
+        self._set_aside(touched, before, slots, layer, came, now_s)
+        self._merge(touched, slots, layer, came, now_s)
+        if layer == Layer.READINGS:
+            self._keep_extremes(came, before[slots], _records_of(touched.cells, layer)[slots], now_s, terms)
 
     def _keep_extremes(
-        self, rounds: list[OpenRound], came: _Arrivals, before: Cells, now_s: float, takers: Takers
+        self, came: _Arrivals, before: Cells, taken: Cells, now_s: float, terms: RecordTerms
     ) -> None:
-        """`before` has the record that each arrival's cell had, which may have lost its round to it.
+        """Each arrival's cell had the record `before`, and now has the one that is `taken`.
 
         Extremes are judged as their round's own record is, so one that goes by another revision is *far*. So
         are those that a record leaves behind, if it gives way to one of another revision.
         """
-        taken, places = came.cells_in(rounds, Layer.READINGS), np.array([x.place for x in rounds])[came.rows]
-        db, per_kelvin = self._spool.db, self._per_kelvin
+        db = self._spool.db
         for records in before, came.new:
             gaps = np.abs(records["value"] - taken["value"])
             left = (gaps > 0) | ((gaps == 0) & (records["offset_s"] != taken["offset_s"]))
-            whose, ours, theirs = (places[left], came.sensors[left]), *np.zeros((2, len(left)), np.int64)
+            whose, ours, theirs = (came.places[left], came.sensors[left]), *np.zeros((2, len(left)), np.int64)
             ours[left], theirs[left] = (
-                takers(*whose, x["label"][left], x["offset_s"][left]) for x in (records, taken)
+                terms.takers(*whose, x["label"][left], x["offset_s"][left]) for x in (records, taken)
             )
-            for place, own in came.by_round(rounds, ours != theirs):
-                columns, far, revisions = came.sensors[own], records[own], ours[own]
+            slopes = np.zeros(len(left))
+            slopes[left] = terms.slopes(ours[left], came.sensors[left])
+            for place, own in came.by_round(ours != theirs):
+                far = records[own]
                 if records is before:
                     far = np.array([far] * 3)
-                    far["value"][1:], far["celsius"][1:] = extremes.take_out(db, place, self.width, columns)
-                    columns, far, revisions = np.tile(columns, 3), far.ravel(), np.tile(revisions, 3)
-                waits = (revisions < 0) & ~np.isnan(far["value"])  # No revision takes these yet.
+                    former = extremes.take_out(db, place, self.width, came.sensors[own])
+                    far["value"][1:], far["celsius"][1:] = former
+                    own, far = np.tile(own, 3), far.ravel()
+                columns, waits = came.sensors[own], (ours[own] < 0) & ~np.isnan(far["value"])
                 rivals.keep(db, Layer.READINGS, place, columns[waits], far[waits], now_s)
-                extremes.keep_far(db, place, per_kelvin, columns, far, revisions, now_s)
-            has_own_warmth = (per_kelvin[came.sensors] != 0) & ~np.isnan(records["celsius"])
-            for place, own in came.by_round(rounds, left & (ours == theirs) & ((gaps > 0) | has_own_warmth)):
-                extremes.widen(db, place, per_kelvin, came.sensors[own], records[own], now_s)
+                extremes.keep_far(db, place, slopes[own], columns, far, ours[own], now_s)
+            has_own_warmth = (slopes != 0) & ~np.isnan(records["celsius"])
+            for place, own in came.by_round(left & (ours == theirs) & ((gaps > 0) | has_own_warmth)):
+                extremes.widen(db, place, self.width, slopes[own], came.sensors[own], records[own], now_s)
 
     def _keep_blanked(self, taken: Taken, places: NDArray[np.int64]) -> None:
         """Until a round is judged, a further revision may yet become its own."""
@@ -231,25 +251,24 @@ class RoundRecords:
         times, columns, values, labels = (rows[f"f{n}"][numbers[rows["f1"]] >= 0] for n in range(4))
         return Taken(times, numbers[columns], values, labels, values, np.full_like(values, np.nan))
 
-    def _set_aside(self, rounds: list[OpenRound], layer: int, came: _Arrivals, now_s: float) -> None:
+    def _set_aside(
+        self, touched: TouchedCells, stored: Cells, slots: Ints, layer: int, came: _Arrivals, now_s: float
+    ) -> None:
         """Files the values that lose their round to one of another time, as rivals or as spares."""
-        rows, sensors, new, *_ = came
-        count, db = self.width, self._spool.db
-        held = np.unique(cells := rows * count + sensors)
-        stored = _records_of(np.concatenate([each.cells for each in rounds])[held], layer)
-        cells, records = np.r_[held, cells], np.concatenate([stored, new])
-        behind, apart = (np.r_[np.zeros(len(held), bool), each] for each in (came.behind, came.apart))
+        count, db = len(stored), self._spool.db
+        cells, records = np.r_[np.arange(count), slots], np.concatenate([stored, came.new])
+        behind, apart = (np.r_[np.zeros(count, bool), each] for each in (came.behind, came.apart))
         remoteness = _remoteness(records)
-        remoteness[: len(held)][np.concatenate([_fixed(each, layer) for each in rounds])[held]] = -1
+        remoteness[:count][touched.fixed(layer)] = -1
         order = np.lexsort((remoteness, cells))
         order = order[~np.isnan(records["value"][order])]
         _, firsts, groups = np.unique(cells[order], return_index=True, return_inverse=True)
         winners = order[firsts][groups]
         loses = records["offset_s"][order] != records["offset_s"][winners]
         pairs = np.array([order[loses], winners[loses]])
-        own, starts = np.unique(cells[pairs[0]] // count, return_index=True)
-        for row, (lost, won) in zip(own, np.split(pairs, starts, axis=1)[1:], strict=True):
-            place, whose, offsets = rounds[row].place, cells[lost] % count, records["offset_s"][lost]
+        for place, own in runs(touched.places[cells[pairs[0]]]):
+            lost, won = pairs[:, own]
+            whose, offsets = touched.columns[cells[lost]], records["offset_s"][lost]
             spares = rivals.Spares(db, place, layer)
             is_rival = (behind[lost] != behind[won]) | apart[np.maximum(lost, won)]
             found = np.flatnonzero(is_rival & ~spares.has(whose, offsets) & ~spares.are_fast(whose))
@@ -257,59 +276,37 @@ class RoundRecords:
             rivals.keep(db, layer, place, whose[found], records[lost[found]], now_s)
             spares.add(np.delete(whose, found), np.delete(records[lost], found), now_s)
 
-    def _merge(self, rounds: list[OpenRound], layer: int, came: _Arrivals, now_s: float) -> None:
-        rows, sensors, new, *_, returns = came
-        table = np.array([each.cells[:, layer] for each in rounds])
-        fixed = np.array([_fixed(each, layer) for each in rounds])
-        order = np.lexsort((_remoteness(new), sensors, rows))
-        best = order[np.diff(rows[order] * self.width + sensors[order], prepend=-1) > 0]
-        at = rows[best], sensors[best]
-        best = best[(_remoteness(new[best]) < _remoteness(table[at])) & ~fixed[at]]
-        table[rows[best], sensors[best]] = new[best][_OF_A_CELL]
-        behind = np.zeros_like(fixed)
-        behind[rows[best], sensors[best]] = came.behind[best] & (layer == Layer.READINGS)
-        kept = table[rows, sensors]
-        gaps = np.abs(kept["value"] - new["value"]) * (kept["offset_s"] == new["offset_s"])
-        for place, own in came.by_round(rounds, (gaps > 0) & returns):
+    def _merge(self, touched: TouchedCells, slots: Ints, layer: int, came: _Arrivals, now_s: float) -> None:
+        places, sensors, new, behind, _, returns = came
+        table, remoteness, state = touched.cells[:, layer], _remoteness(new), self._state
+        order = np.lexsort((remoteness, slots))
+        best = order[np.diff(slots[order], prepend=-1) > 0]
+        best = best[(remoteness[best] < _remoteness(table)) & ~touched.fixed(layer)]
+        for field in _OF_A_CELL:
+            table[field][slots[best]] = new[field][best]
+        gaps = np.abs(table["value"][slots] - new["value"]) * (table["offset_s"][slots] == new["offset_s"])
+        for place, own in came.by_round((gaps > 0) & returns):
             rivals.keep(self._spool.db, layer, place, sensors[own], new[own], now_s)
-        for place, own in came.by_round(rounds, (gaps > 0) & ~returns):
+        for place, own in came.by_round((gaps > 0) & ~returns):
             rivals.Spares(self._spool.db, place, layer).add(sensors[own], new[own], now_s)
         for index in np.flatnonzero(gaps >= self._resolutions[sensors])[:1]:
-            when = as_datetime(self.time_us(rounds[rows[index]].place))
-            name = self.names[sensors[index]]
+            when, name = as_datetime(self.time_us(places.item(index))), self.names[sensors[index]]
             self._notices.warn(f"{name} has two values for {when:%F %T} UTC; its round takes the first")
-        for row in np.unique(rows[best]).tolist():
-            this = rounds[row]
-            this.cells[:, layer], this.touched_s = table[row], now_s
-            this.doubted |= this.covered & behind[row]
-            if this.opened_s is None and not np.isnan(this.cells["offset_s"][:, Layer.READINGS]).all():
-                this.opened_s = now_s
-            if layer == Layer.READINGS and this.place >= self._state.newest:
-                self._state.newest, self.news_s = this.place, now_s
-                self._state.newest_us = self.time_us(this.place) - self.round_us
-            self._store(this)
-
-    def _store(self, this: OpenRound) -> None:
-        bits = map(packed, (this.covered, this.doubted, this.unheard))
-        labels = zlib.compress(codes.tobytes(), 1) if (codes := this.cells["label"][:, 0]).any() else b""
-        body = this.cells[["offset_s", "value"]].astype(_STORED).tobytes()
-        row = this.place, this.opened_s, this.touched_s, *bits, labels, body
-        self._spool.db.execute(f"REPLACE INTO rounds ({FIELDS}) VALUES (?, ?, ?, ?, ?, ?, ?, ?)", row)
+        doubted = touched.covered[slots[best]] & behind[best] & (layer == Layer.READINGS)
+        touched.store(layer, slots[best], doubted, now_s)
+        if layer == Layer.READINGS and len(best) and (last := places.item(best[-1])) >= state.newest:
+            state.newest, state.newest_us, self.news_s = last, self.time_us(last) - self.round_us, now_s
 
     def load(self, place: int) -> OpenRound:
         found = self._spool.db.execute(f"SELECT {FIELDS} FROM rounds WHERE place = ?", (place,)).fetchone()
-        this = self.opened(*found or (place, None, 0.0, b"", b"", b"", b"", b""))
+        this = self.opened(*found or (place, None, 0.0, *[b""] * 6))
         this.unheard |= not found
         return this
 
     def opened(self, place: int, opened_s: float | None, touched_s: float, *blobs: bytes) -> OpenRound:
-        """From its `FIELDS`. A revision may have added columns since it was stored."""
+        """From its `FIELDS`."""
         covered, doubted, unheard = map(self.unpacked, blobs[:3])
-        labels, body = blobs[3:]
-        cells = np.full((self.width, len(Layer)), _NO_RECORD)
-        stored = np.frombuffer(body or b"", _STORED).reshape(-1, len(Layer))[: self.width]
-        codes = np.frombuffer(labels and zlib.decompress(labels), "<u2")
-        cells[["offset_s", "value"]][: len(stored)], cells["label"][: len(codes), 0] = stored, codes
+        cells = SparseCells.decode(*blobs[3:]).table(self.width)
         return OpenRound(place, opened_s, touched_s, covered, doubted, unheard, cells)
 
     def reopen(self, place: int, columns: Chosen) -> None:
@@ -319,13 +316,12 @@ class RoundRecords:
             self._spool.db.executemany("UPDATE rivals SET came_s = 0 WHERE place = ? AND sensor = ?", own)
 
     def unpacked(self, bits: bytes) -> Chosen:
-        covered = np.frombuffer(zlib.decompress(bits) if bits else b"\0", np.uint8)
-        return np.unpackbits(covered, count=self.width) > 0
+        return unpacked(bits, self.width)
 
     def prune(self) -> None:
         """Which readings were covered is kept for good."""
         self._spool.db.execute("DELETE FROM blanked WHERE place < ?", (self._state.head or 0,))
-        kept = KEPT_BYTES // (self.width * len(Layer) * _STORED.itemsize)
+        kept = KEPT_BYTES // (self.width * LAYERS * STORED.itemsize)
         sql = "UPDATE rounds INDEXED BY kept SET cells = NULL, labels = x'' WHERE cells IS NOT NULL"
         sql += " AND opened_s IS NULL AND place NOT IN (SELECT place FROM unlisted)"
         sql += " AND place NOT IN (SELECT place FROM rivals INDEXED BY waiting WHERE came_s IS NOT NULL)"
@@ -342,14 +338,10 @@ class RoundRecords:
 def _records_of(cells: Cells, layer: int) -> Cells:
     """From cells by layer."""
     records, warmths = np.zeros(len(cells), _RECORD), cells[:, Layer.TEMPERATURES]
-    records[_OF_A_CELL] = cells[:, layer]
+    for field in _OF_A_CELL:
+        records[field] = cells[field][:, layer]
     records["celsius"] = np.where(warmths["offset_s"] == records["offset_s"], warmths["value"], np.nan)
     return records
-
-
-def _fixed(this: OpenRound, layer: int) -> Chosen:
-    """A record that a verdict has covered never changes. One that the spool has forgotten may come again."""
-    return np.asarray(this.covered & ~np.isnan(this.cells["value"][:, layer]))
 
 
 def _remoteness(cells: Cells) -> NDArray[np.float64]:
@@ -357,7 +349,3 @@ def _remoteness(cells: Cells) -> NDArray[np.float64]:
     offsets_s = cells["offset_s"].astype(np.float64)
     remoteness = np.where(np.isnan(cells["value"]), 1e9, np.abs(offsets_s) + 1e-9 * (offsets_s > 0))
     return np.where(np.isnan(offsets_s), np.inf, remoteness)
-
-
-def packed(covered: Chosen) -> bytes:
-    return zlib.compress(np.packbits(covered).tobytes().rstrip(b"\0"), 1, 9) if covered.any() else b""

@@ -48,7 +48,7 @@ def take_out(
 def keep_far(
     db: sqlite3.Connection,
     place: int,
-    per_kelvin: NDArray[np.float64],
+    slopes: NDArray[np.float64],
     columns: NDArray[np.int64],
     records: NDArray[np.void],
     revisions: NDArray[np.int64],
@@ -56,8 +56,8 @@ def keep_far(
 ) -> None:
     """Each sensor's lowest and highest under each of their `revisions`, for `far_peaks.py`."""
     own = np.flatnonzero((revisions >= 0) & ~np.isnan(records["value"]))
-    ranks = records["value"] - per_kelvin[columns] * np.nan_to_num(records["celsius"])
-    groups = (revisions * len(per_kelvin) + columns) * 2 + np.isnan(records["celsius"])
+    ranks = records["value"] - slopes * np.nan_to_num(records["celsius"])
+    groups = (revisions * (columns.max() + 1) + columns) * 2 + np.isnan(records["celsius"])
     own = own[np.lexsort((ranks[own], groups[own]))]
     own = own[(np.diff(groups[own], prepend=-1) != 0) | (np.diff(groups[own], append=-1) != 0)]
     fields = (records[each][own].tolist() for each in ("offset_s", "value", "label", "celsius"))
@@ -68,13 +68,15 @@ def keep_far(
 def widen(
     db: sqlite3.Connection,
     place: int,
-    per_kelvin: NDArray[np.float64],
+    width: int,
+    slopes: NDArray[np.float64],
     columns: NDArray[np.int64],
     records: NDArray[np.void],
     now_s: float,
 ) -> None:
-    """`per_kelvin` goes by column, and says which of a sensor's records lies furthest out."""
-    values, celsius = extremes_at(db, place, len(per_kelvin))
+    """`slopes` has each record's `per_kelvin`, which says which of a sensor's records lies furthest out."""
+    (values, celsius), per_kelvin = extremes_at(db, place, width), np.zeros(width)
+    per_kelvin[columns] = slopes
     # A record without a temperature is ranked as if it had that of the sensor's others.
     usual = np.fmax(celsius[0], celsius[1])
     np.fmax.at(usual, columns, records["celsius"])
@@ -85,7 +87,7 @@ def widen(
 
     ranks, is_wider = rank(records["value"], records["celsius"], columns), False
     for side, sign in enumerate((-1, 1)):
-        before = sign * rank(values[side], celsius[side], np.arange(len(per_kelvin)))
+        before = sign * rank(values[side], celsius[side], np.arange(width))
         furthest = before.copy()
         np.fmax.at(furthest, columns, sign * ranks)
         if (new := (sign * ranks == furthest[columns]) & (furthest != before)[columns]).any():

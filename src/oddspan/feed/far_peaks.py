@@ -10,9 +10,10 @@ from typing import Final, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from oddspan.feed.cells import Chosen, RoundRecords
+from oddspan.feed.cells import RoundRecords
 from oddspan.feed.revision_intervals import UNTAKEN, RevisionIntervals
 from oddspan.feed.spool import FeedSpool, Layer
+from oddspan.feed.stored_rounds import Chosen
 from oddspan.log.decision import Decision
 
 _ROW: Final = np.dtype(

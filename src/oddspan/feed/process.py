@@ -274,7 +274,7 @@ class Feed:
             again, self.is_behind = self._pieces.read(Stage.AGAIN, now_us, is_sure)
             records, more = self._pieces.read(Stage.NEW, now_us, is_sure)
             for layer, taken, late_s in again + records:
-                self._rounds.cells.take(layer, taken, now_s, late_s, self._rounds.intervals.takers)
+                self._rounds.cells.take(layer, taken, now_s, late_s, self._rounds.intervals)
         self._held.tell()
         return more or (self.is_behind and bool(again))
 

@@ -5,7 +5,8 @@ import sqlite3
 import numpy as np
 from numpy.typing import NDArray
 
-from oddspan.feed.cells import Chosen, OpenRound, RoundRecords
+from oddspan.feed.cells import OpenRound, RoundRecords
+from oddspan.feed.stored_rounds import Chosen
 from oddspan.log.decision import PEAKS, Decision, members
 from oddspan.log.values import values_of
 from oddspan.protocol.fed import RECALLED_LATE, Recalled

@@ -3,6 +3,7 @@
 1. A revision's *interval* begins with the first round after it was saved, however far behind the records are.
    A round goes by the revision of its interval. So a gauge's old readings never get its successor's zero.
    A record that lies across a revision from its round goes by its own time, if its baseline differs.
+   If a round was judged before its time, its interval stays, and only the records that come later do so.
 2. A reading goes by the first revision from that one on which *takes* it: one that has its sensor, in a
    channel of its unit. If that is not its round's, the reading gives a late verdict under it.
 3. Such a verdict has the round's other readings too, but for those that it would measure otherwise.
@@ -18,10 +19,12 @@ from typing import Final, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from oddspan.feed.cells import Chosen, OpenRound, RoundRecords, Taken
+from oddspan.feed import rivals
+from oddspan.feed.cells import OpenRound, RoundRecords, Taken
 from oddspan.feed.held_sensors import NEVER, HeldSensors
 from oddspan.feed.judge import CentralJudge
-from oddspan.feed.spool import FeedSpool
+from oddspan.feed.spool import FeedSpool, Layer
+from oddspan.feed.stored_rounds import Chosen
 from oddspan.feed.units import KEPT_REVISIONS, Units
 from oddspan.log.decision import Decision
 from oddspan.readings.times import SECOND_US, Times
@@ -32,6 +35,8 @@ from oddspan.site.history import History
 from oddspan.site.model import Site
 
 UNTAKEN: Final = -1
+_OFFSET_ERROR_US: Final = 1000
+"""A record's offset from its round is kept in 32 bits."""
 
 Ints = NDArray[np.int64]
 Offsets = NDArray[np.float32]
@@ -133,6 +138,11 @@ class Hearing(NamedTuple):
         return np.asarray(self.own & ~np.isnan(self.gauging.steps(self.records)))
 
 
+def _read_before(digest: bytes) -> str:
+    """The name under which the spool keeps how far it had read each sensor when it heard of that revision."""
+    return f"read before {digest.hex()}"
+
+
 class RevisionIntervals:
     """Under one history."""
 
@@ -167,6 +177,9 @@ class RevisionIntervals:
             place = (1000 * saved_ms - self._cells.time_us(0)) // self._cells.round_us + 1
             places.append(min(place, starts.get(self.digests[number], place)))
         for number, place in zip(numbers, reversed(places), strict=True):
+            if place < first and self.digests[number] not in starts:
+                had_us = rivals.latest_us(self.spool.db, Layer.READINGS, self._cells.width)
+                self.spool.remember(_read_before(self.digests[number]), had_us.tobytes())
             state.intervals.append((first := max(first, place), self.digests[number]))
 
     def _number(self, place: int) -> int:
@@ -212,6 +225,13 @@ class RevisionIntervals:
             takers[left & may_take & self._takes(revision)[columns, labels]] = revision
         return takers
 
+    def slopes(self, revisions: Ints, columns: Ints) -> NDArray[np.float64]:
+        """Each one's `per_kelvin` under that revision, or under the latest if none takes it."""
+        slopes = self.latest.per_kelvin[columns]
+        for revision in np.unique(revisions[revisions != UNTAKEN]).tolist():
+            slopes[revisions == revision] = self._gauging(revision).per_kelvin[columns[revisions == revision]]
+        return slopes
+
     def _at_own_times(self, places: Ints, columns: Ints, offsets_s: Offsets) -> Ints:
         """Their rounds' revisions, but that of its own time for each whose baseline differs under that."""
         firsts, cells = self._revisions(places), self._cells
@@ -219,16 +239,19 @@ class RevisionIntervals:
         for place in {first for first, _ in self._state.intervals[1:] if first in span}:
             numbers = range(self._number(place - 1), self._number(place) + 1)
             saved_us = [1000 * self._since_ms[each] for each in numbers[1:]]
-            bounds_us = cells.time_us(place - 1), *saved_us, cells.time_us(place) - 1
+            bounds_us = cells.time_us(place - 1) - cells.round_us // 2, *saved_us, cells.time_us(place) - 1
             if not saved_us or any(one > other for one, other in pairwise(bounds_us)):
                 continue  # They bear no times, or their interval did not begin by those.
-            near = np.flatnonzero(
-                ((places == place - 1) & (offsets_s > 0)) | ((places == place) & (offsets_s < 0))
-            )
+            near = np.flatnonzero((places == place - 1) | ((places == place) & (offsets_s < 0)))
             times_us = (
                 cells.time_us(0) + places[near] * cells.round_us + (offsets_s[near] * 1e6).astype(np.int64)
             )
             own = numbers.start + np.searchsorted(saved_us, times_us)
+            if saved_us[0] < cells.time_us(place - 1):  # That round was judged before its time.
+                if not (body := self.spool.recall(_read_before(self.digests[numbers[1]]), bytes)):
+                    continue
+                had_us = np.pad(np.frombuffer(body, "<i8"), (0, cells.width))
+                own[times_us <= had_us[columns[near]] + _OFFSET_ERROR_US] = numbers.start
             for ours, theirs in {*zip(own.tolist(), firsts[near].tolist(), strict=True)}:
                 differs = self._gauging(ours).subtracts_otherwise(self._gauging(theirs))[columns[near]]
                 firsts[near[(own == ours) & (firsts[near] == theirs) & differs]] = ours

@@ -31,11 +31,16 @@ def gaps_us(times: Ints, sensors: Ints, last_us: Ints) -> Ints:
     return gaps
 
 
-def behind(db: sqlite3.Connection, layer: int, times: Ints, sensors: Ints) -> NDArray[np.bool_]:
-    """Which records came after a later one of their sensor. It stores each sensor's latest time."""
+def latest_us(db: sqlite3.Connection, layer: int, width: int) -> Ints:
+    """The time of each column's latest record, for at least so many."""
     (body,) = db.execute("SELECT times FROM latest WHERE layer = ?", (layer,)).fetchone() or (b"",)
     stored = np.frombuffer(body, "<i8")
-    latest = np.pad(stored, (0, max(0, sensors.max() + 1 - len(stored))))
+    return np.pad(stored, (0, max(0, width - len(stored))))
+
+
+def behind(db: sqlite3.Connection, layer: int, times: Ints, sensors: Ints) -> NDArray[np.bool_]:
+    """Which records came after a later one of their sensor. It stores each sensor's latest time."""
+    latest = latest_us(db, layer, sensors.max() + 1)
     found, order = times < latest[sensors], np.argsort(sensors, kind="stable")
     keys = (sensors * len(times) + np.unique(times, return_inverse=True)[1])[order]
     found[order] |= keys < np.maximum.accumulate(keys)

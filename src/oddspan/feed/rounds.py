@@ -22,13 +22,14 @@ from numpy.typing import NDArray
 
 from oddspan.feed import medians, rivals
 from oddspan.feed.ahead import AHEAD_US
-from oddspan.feed.cells import FIELDS, STEP_CELLS, OpenRound, RoundRecords, packed
+from oddspan.feed.cells import FIELDS, STEP_CELLS, OpenRound, RoundRecords
 from oddspan.feed.notices import Notices
 from oddspan.feed.peaks import LimitWatch
 from oddspan.feed.recall import Recall
 from oddspan.feed.reports import GaugeReports
 from oddspan.feed.revision_intervals import Hearing, RevisionIntervals
 from oddspan.feed.spool import FeedSpool, Layer, draw_id
+from oddspan.feed.stored_rounds import packed
 from oddspan.feed.unlisted import Unlisted
 from oddspan.log.decision import Decision, refused
 from oddspan.log.late import verdict_digest
@@ -70,7 +71,7 @@ class Rounds:
         self.intervals = RevisionIntervals(self._spool, history, self.cells, now_s)
         blanked = self.cells.blanked()
         fits = ~np.isnan(self.intervals.in_range(blanked))
-        self.cells.put(Layer.READINGS, blanked.only(fits), self.cells.news_s, self.intervals.takers)
+        self.cells.put(Layer.READINGS, blanked.only(fits), self.cells.news_s, self.intervals)
         self._unlisted.revise(self.intervals)
         self._reports.revise(site)
         medians.follow(self._spool, self.cells, self.intervals, now_s)

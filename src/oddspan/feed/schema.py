@@ -149,6 +149,9 @@ STEPS: Final = (
     );
     CREATE INDEX unshown_far ON far_peaks (place) WHERE came_s IS NOT NULL;
     """,
+    """
+    ALTER TABLE rounds ADD keys BLOB;
+    """,
 )
 """Each leads from the version before to its own. 0.4.0 took one, 0.4.1 eleven, and 0.5.0 fourteen.
 

@@ -3,11 +3,12 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from oddspan.feed.cells import RoundRecords, packed
+from oddspan.feed.cells import RoundRecords
 from oddspan.feed.held_sensors import CAUSE, NEVER
 from oddspan.feed.notices import Notices
 from oddspan.feed.revision_intervals import RevisionIntervals
 from oddspan.feed.spool import FeedSpool
+from oddspan.feed.stored_rounds import packed
 from oddspan.readings.roster import some
 
 
