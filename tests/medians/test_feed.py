@@ -7,6 +7,7 @@ from contextlib import closing
 from datetime import UTC, datetime
 from statistics import median
 
+import numpy as np
 import pytest
 
 from harness.feeds import FEED, Bench, Fed, Logger, append, wired_site
@@ -15,6 +16,7 @@ from harness.medians import FOUR_HOURS_S, Truth, rows_in, standing, weather
 from harness.processes import until
 from harness.sites import edit_site, with_cells
 from oddspan import Results
+from oddspan.medians import book
 from oddspan.medians.outbox import MedianOutbox
 from oddspan.protocol.medians import MedianGap
 from oddspan.site.load import load_site
@@ -215,6 +217,22 @@ def test_late_records_for_a_forgotten_block_make_a_gap_though_the_thermometer_is
         assert first == "NO_ROOM"
 
 
+@pytest.mark.parametrize("is_touched", [False, True])
+def test_an_exchange_makes_only_a_slice_of_a_block_s_rows(bench, monkeypatch, is_touched):
+    monkeypatch.setattr(book, "_CHUNK_CELLS", 50)
+    monkeypatch.setattr(book, "STEP_CELLS", 1)
+    bench.log(0, 20)
+    bench.log(24, 30)
+    archive = []
+    deliver(bench, archive, hears_receipts=False)
+    assert 0 < len(archive) < 4
+    append(bench.path, bench.logger.lines(range(20, 24)) * is_touched)
+    for _ in range(12):
+        bench.run(70)
+        deliver(bench, archive)
+    assert served(archive, bench.first) == true_medians(bench, range(24 if is_touched else 20))
+
+
 def test_a_block_too_large_to_keep_still_takes_the_rest_of_its_backlog(bench):
     bench.spool.medians._kept_bytes = 1500
     bench.log(0, 14)
@@ -262,7 +280,11 @@ def test_a_book_of_0_5_0_keeps_its_readings_and_makes_its_rows_again(bench):
     deliver(bench, [])
     bench.close()
     with closing(sqlite3.connect(bench.spool.path)) as db:
+        db.create_function(
+            "with_warmth", 1, lambda x: np.column_stack([np.frombuffer(x), [np.nan] * 8]).tobytes()
+        )
         db.executescript(
+            "UPDATE median_rounds SET cells = with_warmth(cells);"
             "DROP TABLE median_log; DELETE FROM median_batches; ALTER TABLE median_rounds DROP columns;"
             "ALTER TABLE median_blocks DROP gap; ALTER TABLE median_blocks DROP stranded"
         )

@@ -81,7 +81,10 @@ class GaugeReports:
         if not is_new.any():
             return None
         self._places[columns[is_new]] = this.place
-        return self._wired.take(this.place, self._roster, np.where(is_new, values, np.nan), celsius)
+        own = np.flatnonzero(is_new | (last > 0))  # A gauge that has never had a reading needs no row.
+        return self._wired.take(
+            this.place, self._roster[own], np.where(is_new, values, np.nan)[own], celsius[own]
+        )
 
     def tend(self) -> None:
         """After each step that has judged a round."""

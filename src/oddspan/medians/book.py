@@ -6,19 +6,22 @@ sensors, which outrank the first. Two things mark a row as delivered: its rank i
 its batch's receipt. Both hold only until the log has lost anything, which `exchange` sees.
 """
 
+import math
 import sqlite3
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from typing import Final
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from dataclasses import dataclass
+from typing import Final, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from oddspan.medians.batches import KeptBatches
-from oddspan.medians.columns import CELL, MedianColumns, RoundReadings, chosen, create_tables
-from oddspan.medians.rule import Ints, gap_rank, rows_of
+from oddspan.medians.columns import MedianColumns, RoundReadings, create_tables
+from oddspan.medians.rule import Floats, Ints, gap_rank, rows_of
 from oddspan.protocol.medians import BLOCK_MS, MedianBatch, MedianGap, MedianRow, in_batches
 from oddspan.protocol.messages import StationToGateway
+from oddspan.readings.sparse import unpack_rising
 from oddspan.site.history import History
 from oddspan.site.model import Site
 
@@ -30,9 +33,10 @@ QUIET_S: Final = 5.0
 as long, up to an hour, as a logger that is always late would otherwise make a batch in every round."""
 _MOST_WAIT_S: Final = 3600.0
 _CHUNK_CELLS: Final = 1 << 22
-_STEP_ROUNDS: Final = 20_000
-_STEP_BYTES: Final = 32 << 20
-"""A call begins no further block after so much, as a restore makes all of them due at once."""
+STEP_CELLS: Final = 1 << 21
+"""An exchange begins no further chunk after so many, as live rounds wait meanwhile."""
+_CELLS_OF_A_ROW: Final = 100
+"""Reading a round, or making a row, takes about as long as so many cells."""
 _TOUCH: Final = """
 UPDATE median_blocks SET bytes = bytes + :bytes, touched_s = :now_s, due_s = coalesce(due_s, :now_s + wait_s)
 WHERE block = :block
@@ -43,7 +47,7 @@ VALUES (:block, :bytes, :now_s, :now_s, 0, :ranks)
 """
 _UNMARK: Final = "UPDATE median_blocks SET ranks = x'', due_s = 0, wait_s = 0"
 _DUE: Final = f"""
-SELECT block, bytes, wait_s, ranks, gap FROM median_blocks INDEXED BY median_news
+SELECT block FROM median_blocks INDEXED BY median_news
 WHERE due_s IS NOT NULL AND (due_s <= :now_s OR touched_s > :now_s) AND (
     block < (SELECT max(block) FROM median_blocks)
     OR max((block + 1) * {BLOCK_MS // 1000}, touched_s) + {QUIET_S} <= :now_s
@@ -52,6 +56,28 @@ WHERE due_s IS NOT NULL AND (due_s <= :now_s OR touched_s > :now_s) AND (
 _ROUNDS: Final = (
     f"FROM median_rounds WHERE time_ms >= :block * {BLOCK_MS} AND time_ms < (:block + 1) * {BLOCK_MS}"
 )
+
+
+class _Census(NamedTuple):
+    """Of a block's cells, by column."""
+
+    counts: dict[bytes, Ints]
+    """Under each of the log's revisions."""
+    is_stranded: NDArray[np.bool_]
+    """It has cells in a round that the book knows only by a revision that the log has lost."""
+    judged: Ints
+    rounds: int
+
+
+@dataclass
+class _Filing:
+    """A block whose rows are being made, a chunk of columns at a time. It stays due until the last."""
+
+    block: int
+    is_left: NDArray[np.bool_]
+    census: _Census | None = None
+    is_touched: bool = False
+    """It has had further readings since the first chunk."""
 
 
 class MedianBook:
@@ -69,6 +95,7 @@ class MedianBook:
         """By column, how many readings of a block have been judged. Whoever may be given a block's readings
         after the book has forgotten others, or never had them, must say."""
         self._log_and_revision: tuple[str, bytes] | None = None
+        self._filing: _Filing | None = None
 
     def take(self, time_ms: int, digest: bytes, readings: RoundReadings, now_s: float) -> None:
         """A round's readings under that revision. They are added to any that it has of that round."""
@@ -83,6 +110,8 @@ class MedianBook:
             "REPLACE INTO median_rounds (time_ms, under, columns, cells) VALUES (?, ?, ?, ?)",
             (*key, *readings),
         )
+        if self._filing and self._filing.block == block:
+            self._filing.census, self._filing.is_touched = None, True
         size = sum(map(len, readings)) - sum(map(len, found or ())) + (0 if found else len(digest))
         added = {"block": block, "bytes": size, "now_s": now_s}
         if not self._db.execute(_TOUCH, added).rowcount:
@@ -95,6 +124,7 @@ class MedianBook:
         """Any readings of the block of that round, which it has taken, may be missing."""
         sql = "UPDATE median_blocks SET gap = ?, due_s = coalesce(due_s, 0) WHERE block = ?"
         self._db.execute(sql, (gap, time_ms // BLOCK_MS))
+        self._filing = None
 
     def pass_on(
         self, lost: Iterable[bytes], successions: Mapping[int, tuple[Site, Site]], history: History
@@ -102,83 +132,87 @@ class MedianBook:
         """As `KeptBatches.pass_on`. That can turn rows into gaps, so their marks no longer hold."""
         self.batches.pass_on(lost, successions, history)
         self._db.execute(_UNMARK)
+        self._filing = None
 
-    def new_batches(self, history: History, now_s: float) -> list[MedianBatch]:
+    def new_batches(self, history: History, now_s: float, most_cells: float = math.inf) -> list[MedianBatch]:
         """Of the rows that are due, but for those that it has made before."""
-        rows, read_rounds, read_bytes = [], 0, 0
-        site_of = dict(zip(history.digests, history.sites, strict=True))
-        due = self._db.execute(_DUE, {"now_s": now_s}).fetchall()
-        for block, size, wait_s, kept, gap in due:
-            if read_rounds >= _STEP_ROUNDS or read_bytes >= _STEP_BYTES:
-                break
-            ranks = np.full(len(self.columns), -1, "<i4")
-            ranks[: len(kept) // ranks.itemsize] = np.frombuffer(kept, ranks.dtype)
-            rounds = self._db.execute(
-                f"SELECT time_ms, under, columns {_ROUNDS}", {"block": block}
-            ).fetchall()
-            counts, is_stranded = self._counts(rounds, site_of)
-            gaps = np.where(is_stranded, MedianGap.REVISED, gap)
-            for column, row in self._rows(block, counts, site_of, gaps):
-                if row.rank > ranks.item(column):
-                    ranks[column] = row.rank
-                    rows.append(row)
-            sql = "UPDATE median_blocks SET due_s = NULL, wait_s = ?, ranks = ?, stranded = ? WHERE block = ?"
-            wait_s = min(4 * wait_s or QUIET_S, _MOST_WAIT_S)
-            self._db.execute(sql, (wait_s, ranks.tobytes(), bool(is_stranded.any()), block))
-            read_rounds, read_bytes = read_rounds + len(rounds), read_bytes + size
-        if due:
+        rows, site_of = list[MedianRow](), dict(zip(history.digests, history.sites, strict=True))
+        due = [block for (block,) in self._db.execute(_DUE, {"now_s": now_s})]
+        has_work = bool(self._filing or due)
+        while most_cells > 0 and (self._filing or due):
+            self._filing = filing = self._filing or _Filing(due[0], np.ones(len(self.columns), bool))
+            most_cells -= self._file_chunk(filing, site_of, rows)
+            if not filing.is_left.any():
+                self._close(filing, now_s)
+                due = [block for block in due if block != filing.block]
+        if has_work:
             self._prune()
         return in_batches(rows)
 
-    def _counts(
-        self, rounds: list[tuple[int, bytes, bytes]], site_of: dict[bytes, Site]
-    ) -> tuple[dict[bytes, Ints], NDArray[np.bool_]]:
-        """Each column's cells under each of the log's revisions, and whether it has *stranded* ones: those of
-        a round that it knows only by a revision that the log has lost."""
+    def _file_chunk(self, filing: _Filing, site_of: dict[bytes, Site], rows: list[MedianRow]) -> int:
+        """Adds the new `rows` of some columns. Returns how many cells that has taken.
+
+        Columns of like lengths go together, so empty cells cost next to nothing.
+        """
+        block, width = filing.block, len(self.columns)
+        if not (filing.census and len(filing.census.judged) == width):
+            filing.census = self._census(block, site_of)
+        counts, is_stranded, judged, rounds = filing.census
+        kept, gap = self._db.execute(
+            "SELECT ranks, gap FROM median_blocks WHERE block = ?", (block,)
+        ).fetchone()
+        ranks = np.full(width, -1, "<i4")
+        ranks[: len(kept) // ranks.itemsize] = np.frombuffer(kept, ranks.dtype)
+        left, totals = np.flatnonzero(filing.is_left), np.sum([*counts.values()], axis=0)
+        size = _CHUNK_CELLS // (totals[left].max(initial=0) + 1) + 1
+        columns = np.sort(left[np.argsort(-totals[left], kind="stable")[:size]])
+        heights = {under: own[columns].max(initial=1) for under, own in counts.items()}
+        sites = [site_of[under] for under, height in heights.items() for _ in range(height)]
+        sensors = self.columns.numbers(max(sites, key=lambda each: each.revision))[columns]
+        cells, gaps = self._table(block, columns, heights), np.where(is_stranded, MedianGap.REVISED, gap)
+        column_of = dict(zip(sensors.tolist(), columns.tolist(), strict=True))
+        for row in rows_of(block, sites, sensors, cells[0], cells[1], judged[columns], gaps[columns]):
+            if row.rank > ranks.item(column_of[row.sensor]):
+                ranks[column_of[row.sensor]] = row.rank
+                rows.append(row)
+        filing.is_left[columns] = False
+        self._db.execute("UPDATE median_blocks SET ranks = ? WHERE block = ?", (ranks.tobytes(), block))
+        return len(sites) * len(columns) + _CELLS_OF_A_ROW * (rounds + len(columns))
+
+    def _close(self, filing: _Filing, now_s: float) -> None:
+        assert filing.census
+        sql = f"UPDATE median_blocks SET wait_s = min(max(4 * wait_s, {QUIET_S}), {_MOST_WAIT_S}),"
+        row = bool(filing.census.is_stranded.any()), now_s if filing.is_touched else None, filing.block
+        self._db.execute(f"{sql} stranded = ?, due_s = ? + wait_s WHERE block = ?", row)
+        self._filing = None
+
+    def _census(self, block: int, site_of: dict[bytes, Site]) -> _Census:
+        rounds = self._db.execute(f"SELECT time_ms, under, columns {_ROUNDS}", {"block": block}).fetchall()
         width, known = len(self.columns), {time_ms for time_ms, under, _ in rounds if under in site_of}
         counts = defaultdict[bytes, Ints](lambda: np.zeros(width, np.int64))
         is_stranded = np.zeros(width, bool)
-        for time_ms, under, bits in rounds:
+        for time_ms, under, keys in rounds:
             if under in site_of:
-                counts[under] += chosen(bits, width)
+                counts[under][unpack_rising(keys)] += 1
             elif time_ms not in known:
-                is_stranded |= chosen(bits, width)
-        return counts or {[*site_of][-1]: np.zeros(width, np.int64)}, is_stranded
+                is_stranded[unpack_rising(keys)] = True
+        own = counts or {[*site_of][-1]: np.zeros(width, np.int64)}
+        return _Census(own, is_stranded, self.judged(block), len(rounds))
 
-    def _rows(
-        self, block: int, counts: dict[bytes, Ints], site_of: dict[bytes, Site], gaps: Ints
-    ) -> Iterator[tuple[int, MedianRow]]:
-        """Each with its column. Columns of like lengths go together, so empty cells cost next to nothing."""
-        site = max((site_of[under] for under in counts), key=lambda each: each.revision)
-        numbers, judged = self.columns.numbers(site), self.judged(block)
-        totals = np.sum([*counts.values()], axis=0)
-        left = np.argsort(-totals, kind="stable")
-        while len(left):
-            size = _CHUNK_CELLS // (totals[left[0]] + 1) + 1
-            columns, left = np.sort(left[:size]), left[size:]
-            heights = {under: max(own[columns].max(), 1) for under, own in counts.items()}
-            sites = [site_of[under] for under, height in heights.items() for _ in range(height)]
-            cells, sensors = self._table(block, columns, heights), numbers[columns]
-            column_of = dict(zip(sensors.tolist(), columns.tolist(), strict=True))
-            for row in rows_of(
-                block, sites, sensors, cells["value"], cells["celsius"], judged[columns], gaps[columns]
-            ):
-                yield column_of[row.sensor], row
-
-    def _table(self, block: int, columns: Ints, heights: dict[bytes, int]) -> NDArray[np.void]:
-        """These columns' cells, in so many rows for each revision."""
-        table = np.full((sum(heights.values()), 2 * len(columns)), np.nan).view(CELL)
+    def _table(self, block: int, columns: Ints, heights: dict[bytes, int]) -> Floats:
+        """These columns' values and their temperatures, each in so many rows for each revision."""
+        table = np.full((2, sum(heights.values()), len(columns)), np.nan)
         firsts = np.cumsum([0, *heights.values()])
         free = {under: np.full(len(columns), first) for under, first in zip(heights, firsts, strict=False)}
         places = np.full(len(self.columns), -1)
         places[columns] = np.arange(len(columns))
-        for under, bits, body in self._db.execute(
-            f"SELECT under, columns, cells {_ROUNDS}", {"block": block}
-        ):
+        for under, *stored in self._db.execute(f"SELECT under, columns, cells {_ROUNDS}", {"block": block}):
             if under in free:
-                own = places[chosen(bits, len(places))]
-                cells, own = np.frombuffer(body, CELL)[own >= 0], own[own >= 0]
-                table[free[under][own], own] = cells
+                whose, figures = RoundReadings(*stored).unpacked()
+                chosen = np.flatnonzero(places[whose] >= 0)
+                own = places[whose[chosen]]
+                for layer, row in zip(table, figures, strict=False):
+                    layer[free[under][own], own] = row[chosen]
                 free[under][own] += 1
         return table
 
@@ -196,14 +230,14 @@ class MedianBook:
     ) -> list[MedianBatch]:
         """Takes a leader's last reply, and the receipts since the last call. Returns what to send now."""
         self._follow(log := f"{leader.log} {leader.last_loss}", history.digests[-1])
-        self.batches.add(self.new_batches(history, now_s), history)
+        self.batches.add(self.new_batches(history, now_s, STEP_CELLS), history)
         return self.batches.exchange(history, leader, log, receipts, now_s)
 
     def _follow(self, log: str, revision: bytes) -> None:
         """After a loss it makes all rows again. A revision that is saved again ends readings' stranding."""
         if self._log_and_revision == (log, revision):
             return
-        db, self._log_and_revision = self._db, (log, revision)
+        db, self._log_and_revision, self._filing = self._db, (log, revision), None
         if db.execute("SELECT log FROM median_log").fetchone() != (log,):
             db.execute("REPLACE INTO median_log (rowid, log) VALUES (1, ?)", (log,))
             db.execute(_UNMARK)

@@ -4,12 +4,11 @@ import sqlite3
 from typing import Final, NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from oddspan.medians.rule import Floats, Ints
+from oddspan.readings.sparse import pack_rising, unpack_rising
 from oddspan.site.model import Site
 
-CELL: Final = np.dtype([("value", "<f8"), ("celsius", "<f8")])
 _FIRST_TABLES: Final = """
 CREATE TABLE IF NOT EXISTS median_columns (number INTEGER PRIMARY KEY, sensor TEXT UNIQUE);
 CREATE TABLE IF NOT EXISTS median_rounds (time_ms INTEGER, under BLOB, cells BLOB, UNIQUE (time_ms, under));
@@ -23,56 +22,51 @@ CREATE TABLE IF NOT EXISTS median_batches (
 CREATE TABLE IF NOT EXISTS median_log (log TEXT)
 """
 """`under` is a revision's digest."""
-_SECOND_STEP: Final = f"""
+_SECOND_STEP: Final = """
 DELETE FROM median_log;
 ALTER TABLE median_blocks ADD gap INTEGER DEFAULT 0;
 ALTER TABLE median_blocks ADD stranded INTEGER DEFAULT 0;
 ALTER TABLE median_rounds ADD columns BLOB;
-UPDATE median_rounds SET columns = first_columns(length(cells) / {CELL.itemsize})
+UPDATE median_rounds SET columns = first_columns(length(cells) / 16)
 """
-"""0.5.0 kept a cell for every column. Its first statement opens the transaction."""
+"""0.5.0 kept both figures for every column. Its first statement opens the transaction."""
 
 
 def create_tables(db: sqlite3.Connection) -> None:
     for statement in _FIRST_TABLES.split(";"):
         db.execute(statement)
     if not db.execute("SELECT 1 FROM pragma_table_info('median_rounds') WHERE name = 'columns'").fetchone():
-        db.create_function("first_columns", 1, lambda count: _bits(np.ones(count, bool)))
+        db.create_function("first_columns", 1, lambda count: pack_rising(np.arange(count)))
         for statement in _SECOND_STEP.split(";"):
             db.execute(statement)
 
 
-def chosen(bits: bytes, width: int) -> NDArray[np.bool_]:
-    """Columns may have been added since they were stored."""
-    return np.unpackbits(np.frombuffer(bits or b"\0", np.uint8), count=width).view(bool)
-
-
-def _bits(columns: NDArray[np.bool_]) -> bytes:
-    return np.packbits(columns).tobytes().rstrip(b"\0")
-
-
 class RoundReadings(NamedTuple):
-    """A bit for each column that has a value or a temperature, and a `CELL` for each such bit."""
+    """The columns that have a value or a temperature. Each has both, unless none has the latter."""
 
-    columns: bytes = b""
-    cells: bytes = b""
+    columns: bytes
+    cells: bytes
 
     @staticmethod
-    def of(pairs: Floats) -> "RoundReadings":
-        """From each column's value and temperature."""
-        own = ~(np.isnan(pairs[:, 0]) & np.isnan(pairs[:, 1]))
-        return RoundReadings(_bits(own), pairs.compress(own, axis=0).astype("<f8", copy=False).tobytes())
+    def of(columns: Ints, values: Floats, celsius: Floats) -> "RoundReadings":
+        """The columns must rise."""
+        figures = values if np.isnan(celsius).all() else np.column_stack([values, celsius])
+        return RoundReadings(pack_rising(columns), figures.astype("<f8", copy=False).tobytes())
+
+    def unpacked(self) -> tuple[Ints, Floats]:
+        """The columns, and a row of their values. A row of their temperatures may follow."""
+        columns, figures = unpack_rising(self.columns), np.frombuffer(self.cells, "<f8")
+        return columns, figures.reshape(len(columns), 1 + (len(figures) > len(columns))).T
 
     def joined(self, other: "RoundReadings") -> "RoundReadings":
         """Where both have a figure, its own stands."""
-        width = 8 * max(len(self.columns), len(other.columns))
-        own, new = self._pairs(width), other._pairs(width)
-        return RoundReadings.of(np.where(np.isnan(own), new, own))
-
-    def _pairs(self, width: int) -> Floats:
-        pairs = np.full((width, 2), np.nan)
-        pairs[chosen(self.columns, width)] = np.frombuffer(self.cells, "<f8").reshape(-1, 2)
-        return pairs
+        both = other.unpacked(), self.unpacked()
+        table = np.full((2, max(columns.max(initial=0) for columns, _ in both) + 1), np.nan)
+        for columns, figures in both:
+            for row, own in zip(table, figures, strict=False):
+                row[columns] = np.where(np.isnan(own), row[columns], own)
+        columns = np.flatnonzero(~np.isnan(table).all(axis=0))
+        return RoundReadings.of(columns, *table[:, columns])
 
 
 class MedianColumns:
@@ -91,10 +85,10 @@ class MedianColumns:
 
     def readings(self, site: Site, sensors: Ints, values: Floats, celsius: Floats) -> RoundReadings:
         """Of these sensors, which get their columns even if they have no reading."""
-        columns = self._of(site, sensors)
-        pairs = np.full((len(self), 2), np.nan)
-        pairs[columns, 0], pairs[columns, 1] = values, celsius
-        return RoundReadings.of(pairs)
+        own = np.flatnonzero(~(np.isnan(values) & np.isnan(celsius)))
+        columns = self._of(site, sensors)[own]
+        own = own[order := np.argsort(columns, kind="stable")]
+        return RoundReadings.of(columns[order], values[own], celsius[own])
 
     def _of(self, site: Site, sensors: Ints) -> Ints:
         if not (self._seated and self._seated[0] is site and np.array_equal(self._seated[1], sensors)):
