@@ -5,10 +5,10 @@ from contextlib import closing
 from types import SimpleNamespace
 
 import numpy as np
+import pytest
 
 from harness.archives import FIRST_BLOCK
 from harness.feeds import Bench, wired_site
-from harness.known import known_issue, symptom
 from oddspan.feed import process
 from oddspan.medians.book import MedianBook
 from oddspan.protocol.medians import BLOCK_MS
@@ -21,7 +21,6 @@ def stored_bytes(db):
     return db.execute("PRAGMA page_count").fetchone()[0] * db.execute("PRAGMA page_size").fetchone()[0]
 
 
-@known_issue("the feed judges nothing while any piece waits to be read")
 def test_a_feed_judges_between_the_slices_of_a_backlog():
     judged = []
     feed = SimpleNamespace(gather=lambda _: True, follow=lambda *_: True, read=lambda _: True)
@@ -30,21 +29,19 @@ def test_a_feed_judges_between_the_slices_of_a_backlog():
     link = SimpleNamespace(voice=SimpleNamespace(receipt=None), history=None, room=9, known=())
     link.deliver = lambda *_: None
     assert all(process._step(feed, link) for _ in range(20))
-    with symptom():
-        assert judged
+    assert judged
 
 
-@known_issue("each round that has a record stores a cell for every sensor of the site")
-def test_a_small_loggers_backlog_takes_under_twenty_times_its_size_in_the_spool(tmp_path):
+@pytest.mark.parametrize("first", [0, 1992])
+def test_a_small_loggers_backlog_takes_under_twenty_times_its_size_in_the_spool(tmp_path, first):
     site, path = wired_site(tmp_path / "site", sensors=2000), tmp_path / "pier.csv"
     lines = (f"{START_S + 30 * n}{',600.0' * 8}\n" for n in range(400))
-    path.write_text(f"time,{','.join(site.names[:8])}\n{''.join(lines)}")
+    path.write_text(f"time,{','.join(site.names[first : first + 8])}\n{''.join(lines)}")
     with closing(Bench(tmp_path / "feed", site, path, now_s=START_S + 86_400)) as bench:
         empty_bytes = stored_bytes(bench.spool.db)
         assert len(bench.run(600)) >= 400
         added_bytes = stored_bytes(bench.spool.db) - empty_bytes
-    with symptom():
-        assert added_bytes < 20 * path.stat().st_size
+    assert added_bytes < 20 * path.stat().st_size
 
 
 def test_a_few_fast_gauges_beside_many_slow_ones_cost_the_medians_only_their_readings(tmp_path):

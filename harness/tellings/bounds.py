@@ -4,6 +4,7 @@ from contextlib import ExitStack, contextmanager
 from functools import partial
 from unittest.mock import patch
 
+from oddspan.feed.held import Stage
 from oddspan.medians.book import MedianBook
 
 SPOOL_BYTES, BOOK_BYTES = 10_000, 1000
@@ -18,7 +19,10 @@ SMALL = {
     "archive.store.UNFILED_NOTES": 9,
     "archive.store.UNFILED_ROWS": 150,
     "archive.store._NOTES_AT_ONCE": 3,
+    "feed.cells._LOADED_CELLS": 100,
+    "feed.files.BULK_BYTES": 1000,
     "feed.files.STEP_BYTES": 4000,
+    "feed.queues.STEP_BYTES": dict.fromkeys(Stage, 3000),
     "feed.rounds.STEP_CELLS": 200,
     "history.index.CHECKPOINT_ROUNDS": 17,
     "history.index._NOTES_AT_ONCE": 5,

@@ -8,7 +8,7 @@ import pytest
 
 from harness.feeds import Logger, append, readings, wired_site
 from harness.known import known_issue, symptom
-from oddspan.feed import pieces
+from oddspan.feed import queues
 from oddspan.feed.held import Stage
 from oddspan.log.decision import ranges
 from oddspan.site.load import load_site
@@ -488,7 +488,7 @@ def test_new_lines_of_autumn_s_hours_wait_for_those_that_are_being_mended(
     begin, path, tmp_path, monkeypatch, way, held
 ):
     """Each step reads one held piece again, and the logger is late."""
-    monkeypatch.setitem(pieces.STEP_BYTES, Stage.AGAIN, 1)
+    monkeypatch.setitem(queues.STEP_BYTES, Stage.AGAIN, 1)
     bench, logger = begin(at=30, round_seconds=600, start_s=AUTUMN_S)
 
     def send(record):

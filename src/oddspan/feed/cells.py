@@ -4,7 +4,8 @@ A sensor has a *column* there, by its name. Its number would not do, as a restor
 Values are raw, and keep the label of their unit, so they mean the same under any revision.
 """
 
-from collections.abc import Iterator
+from bisect import bisect_left
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, replace
 from typing import Final, NamedTuple, Protocol, TypeVar
 
@@ -38,6 +39,8 @@ KEPT_BYTES: Final = 256 << 20
 STEP_CELLS: Final = 1 << 17
 _LOADED_CELLS: Final = 1 << 21
 """A few arrivals for each of many full rounds have them all read."""
+_MOST_UNSAVED: Final = 2048
+"""With more, the stations are not saving, and there is nothing to prune."""
 FIELDS: Final = "place, opened_s, touched_s, covered, doubted, unheard, keys, labels, cells"
 _OF_A_CELL: Final = "offset_s", "value", "label"
 _RECORD: Final = np.dtype([*CELL.descr, ("celsius", "<f8")])
@@ -119,6 +122,32 @@ class _Arrivals(NamedTuple):
         return ((place, found[own]) for place, own in runs(self.places[found]))
 
 
+class Places:
+    """A set of them, in order, as a backlog can have a year's."""
+
+    def __init__(self) -> None:
+        self._places: list[int] = []
+
+    def update(self, places: Iterable[int]) -> None:
+        if new := sorted(places):
+            own = self._between(new[0], new[-1] + 1)
+            self._places[own] = sorted({*self._places[own], *new})
+
+    def discard(self, place: int) -> None:
+        del self._places[self._between(place, place + 1)]
+
+    def latest(self, places: range, most: int) -> list[int]:
+        """Takes out so many of these."""
+        own = self._between(places.start, places.stop)
+        own = slice(max(own.start, own.stop - most), own.stop)
+        found = self._places[own]
+        del self._places[own]
+        return found[::-1]
+
+    def _between(self, start: int, stop: int) -> slice:
+        return slice(bisect_left(self._places, start), bisect_left(self._places, stop))
+
+
 class RoundRecords:
     def __init__(self, spool: FeedSpool, notices: Notices, now_s: float) -> None:
         self._spool, self._state, self._notices = spool, spool.state, notices
@@ -127,7 +156,7 @@ class RoundRecords:
         self.news_s = now_s
         """When the last record of the newest round came."""
         self.lateness = Lateness(spool, now_s)
-        self.stirred: set[int] = set()
+        self.stirred = Places()
         """The rounds that have had records since they were held against the limits."""
 
     def revise(self, site: Site) -> None:
@@ -319,8 +348,12 @@ class RoundRecords:
         return unpacked(bits, self.width)
 
     def prune(self) -> None:
-        """Which readings were covered is kept for good."""
-        self._spool.db.execute("DELETE FROM blanked WHERE place < ?", (self._state.head or 0,))
+        """Up to the first round with an unsaved verdict. Which readings were covered is kept for good."""
+        head, db = self._state.head or 0, self._spool.db
+        unsaved = [place for (place,) in db.execute("SELECT place FROM outbox LIMIT ?", (_MOST_UNSAVED,))]
+        if len(unsaved) == _MOST_UNSAVED:
+            return
+        db.execute("DELETE FROM blanked WHERE place < ?", (min([head, *unsaved]),))
         kept = KEPT_BYTES // (self.width * LAYERS * STORED.itemsize)
         sql = "UPDATE rounds INDEXED BY kept SET cells = NULL, labels = x'' WHERE cells IS NOT NULL"
         sql += " AND opened_s IS NULL AND place NOT IN (SELECT place FROM unlisted)"
@@ -332,7 +365,7 @@ class RoundRecords:
         tables += [f"{peaks} {spent} run = x'' AND"]
         updates = f"{sql} AND", f"UPDATE {peaks} SET extremes = x'', celsius = x'' {spent} run != x'' AND"
         for each in *updates, *(f"DELETE FROM {table}" for table in tables):
-            self._spool.db.execute(f"{each} place < ?", ((self._state.head or 0) - kept,))
+            db.execute(f"{each} place < ?", (min([head - kept, *unsaved]),))
 
 
 def _records_of(cells: Cells, layer: int) -> Cells:

@@ -54,14 +54,15 @@ class FarPeaks:
         rows = self._rows(place)
         return bool(len(rows)) and any(each.is_urgent for each in self._news(place, rows))
 
-    def judge(self, head: int, now_s: float, most: int, send: Callable[[int, Decision], bytes]) -> bool:
+    def judge(self, places: range, now_s: float, most: int, send: Callable[[int, Decision], bytes]) -> bool:
         """Returns whether it has sent any verdict."""
-        sql = "SELECT place, min(came_s) FROM far_peaks WHERE came_s IS NOT NULL GROUP BY place LIMIT ?"
+        sql = "SELECT place, min(came_s) FROM far_peaks WHERE came_s IS NOT NULL"
+        sql += " AND place >= ? AND place < ? GROUP BY place LIMIT ?"
         had_any = False
-        for place, came_s in self._db.execute(sql, (most,)).fetchall():
+        for place, came_s in self._db.execute(sql, (places.start, places.stop, most)).fetchall():
             self._db.execute(_JUDGED_AS_A_RIVAL, (place,))
             rows, this = self._rows(place), self._cells.load(place)
-            is_open = place >= head or this.opened_s is not None
+            is_open = this.opened_s is not None
             may_wait = is_open or 0 <= now_s - came_s < self._usual_s
             waits = np.isnan(rows["celsius"]) & may_wait & self._need_warmth(place, rows)
             for news in self._news(place, rows):

@@ -10,7 +10,7 @@ import heapq
 import math
 import os
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from contextlib import suppress
 from pathlib import Path
 from typing import IO, Final, NamedTuple
@@ -51,6 +51,8 @@ from oddspan.feed.text import (
 
 POLL_S: Final = 0.1
 STEP_BYTES: Final = 1 << 22
+"""Of each source, for its new files and its bulk. Its files that have grown a little get as much."""
+BULK_BYTES: Final = 1 << 19
 SETTLED_S: Final = 5.0
 """A last line without its end is taken once its file has not changed for so long. It may then be held."""
 WATCHED_S: Final = 10.0
@@ -92,6 +94,9 @@ class FileSources:
         self._looked_s = -math.inf
         self._unfinished: dict[Key, Listed] = {}
         """Those that had more to give at the last look."""
+        self._strays: set[Key] = set()
+        """Those that no cursor of their name fitted at the last look."""
+        self._bulk: set[Key] = set()
         self.has_temperatures = False
         self.was_rotated = False
         """While the feed was away."""
@@ -105,15 +110,18 @@ class FileSources:
 
     def poll(self) -> bool:
         """Returns whether it has more to give at once."""
-        began_s, room = time.monotonic(), STEP_BYTES
+        began_s, rooms = time.monotonic(), defaultdict[tuple[str, bool], int](lambda: STEP_BYTES)
         with self._spool.transaction():
             files, troubles = self._changed(), self._listing.troubles
             looked_s = time.monotonic() - began_s
-            is_rewound = False
+            is_rewound, self._bulk = False, self._bulk_among(files)
             for key, listed in files.items():
                 try:
-                    room -= self._follow(key, listed, room) if room > 0 else 0
-                    if room > 0 and key in self._sums and is_packed(key[1]):  # While it lies unpacked.
+                    # A new file waits for its source's older ones, as it may lie under the header of one.
+                    own = listed.watch.source, key in self._strays or key in self._bulk
+                    if rooms[own] > 0:
+                        rooms[own] -= self._follow(key, listed, rooms[own])
+                    if rooms[own] > 0 and key in self._sums and is_packed(key[1]):  # While it lies unpacked.
                         is_rewound |= self._sum(key, self._sums.pop(key))
                 except FileNotFoundError:
                     pass
@@ -121,11 +129,25 @@ class FileSources:
                     troubles.append(f"cannot read {key[1]}: {error.strerror}")
             is_rewound |= self._sum_files()
         self._unfinished = {key: each for key, each in files.items() if not self._is_done(key, each.stat)}
+        self._bulk &= self._unfinished.keys()
         more = f" (and {len(troubles) - 1:,} more)" * (len(troubles) > 1)
         self._notices.state(self, printable(troubles[-1]) + more if troubles else None)
-        has_more = room <= 0 or is_rewound
+        has_more = is_rewound or any(room <= 0 for room in rooms.values())
         self.due_s = 0 if has_more else began_s + min(max(POLL_S, 20 * looked_s), SETTLED_S)
         return has_more
+
+    def _bulk_among(self, files: dict[Key, Listed]) -> set[Key]:
+        """Those that have grown by much, and a source's new ones if they are large together."""
+        new_bytes = Counter[str]()
+        for key in self._strays & files.keys() - self._bulk:
+            new_bytes[files[key].watch.source] += files[key].stat.st_size
+
+        def is_large(key: Key, listed: Listed) -> bool:
+            if key in self._strays or key not in self._cursors:
+                return new_bytes[listed.watch.source] > BULK_BYTES
+            return listed.stat.st_size - self._cursors[key].offset > BULK_BYTES
+
+        return {key for key, x in files.items() if key in self._bulk or is_packed(key[1]) or is_large(key, x)}
 
     def close(self) -> None:
         self._opener.close()
@@ -142,6 +164,7 @@ class FileSources:
             if (own := self._cursors.get(key)) and not own.dated and own.inode != stat.st_ino:
                 lost[key] = own
         self._move_cursors(strays, found, lost)
+        self._strays = {*strays}
         kept = (x for key, x in self._cursors.items() if key in found and key not in lost)
         had = {(x.stream, x.row) for x in kept} if lost else set()
         left = [key for key, x in lost.items() if (x.stream, x.row) not in had]
@@ -327,7 +350,7 @@ class FileSources:
             Piece(key[0], origin, cursor.stream, cursor.row, b"", source), owners
         )
         for row, lines in (each for each in pieces if each[1]):
-            self._spool.add(own_piece._replace(row=row, body=text.body(lines)))
+            self._spool.add(own_piece._replace(row=row, body=text.body(lines)), key in self._bulk)
         waiting = self._unended.pop(key, None)
         if unended and unended.strip("\0\x1a\r\n "):
             last = own_piece._replace(body=text.body(unended))

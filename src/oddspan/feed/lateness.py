@@ -25,7 +25,7 @@ class Lateness:
         usual_s = float(np.clip(site.round_seconds / 2, *USUAL_LATE_S))
         self._site_s = usual_s if stated_s is None else stated_s
         self.usual_s = min(self._site_s, usual_s)
-        self._longest_s = max([self._site_s, *(each.late_seconds or 0 for each in site.settings.sources)])
+        self.longest_s = max([self._site_s, *(each.late_seconds or 0 for each in site.settings.sources)])
         kept = np.frombuffer(self._spool.recall("lateness", bytes) or b"", "<f8").reshape(-1, len(Layer))
         self._stated_s = np.pad(kept, ((0, width - len(kept)), (0, 0)), constant_values=np.nan)
         """By column and layer, that of its source. It is NaN for a sensor that has had no record."""
@@ -34,7 +34,7 @@ class Lateness:
 
     def _settle(self) -> None:
         own_s = np.where(self._stated_s == _UNSTATED, self._site_s, self._stated_s)
-        self.seconds = np.fmin(own_s, self._longest_s)
+        self.seconds = np.fmin(own_s, self.longest_s)
         """By column and layer. A sensor that has had no record may be any source's."""
 
     def hear(self, layer: int, columns: NDArray[np.int64], late_s: float | None, now_s: float) -> None:

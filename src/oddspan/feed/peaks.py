@@ -11,7 +11,6 @@
 
 from collections.abc import Callable
 from dataclasses import replace
-from heapq import nlargest
 from typing import Final
 
 import numpy as np
@@ -30,6 +29,8 @@ _REMEMBERED_ROUNDS: Final = 64
 
 Passed = NDArray[np.bool_]
 """By side, by limit and by column, whether a value lies beyond."""
+_Kind = tuple[int, int, int]
+"""A side, a limit and a channel."""
 
 
 class LimitWatch:
@@ -45,16 +46,15 @@ class LimitWatch:
         self._far = FarPeaks(spool, cells, intervals, usual_s)
         self._due_s: dict[int, float] = {}
         """By place, when each open round with a record beyond a limit stops waiting."""
-        self._urged: dict[tuple[int, bool], set[tuple[int, int, int]]] = {}
-        """By place, for its round and for its peaks: each side, limit and channel that has been urgent."""
+        self._urged: dict[tuple[int, bool], set[_Kind]] = {}
+        """By place, for its round and for its peaks: each kind that has been urgent."""
         sql = "SELECT place FROM rounds INDEXED BY unjudged WHERE opened_s IS NOT NULL"
-        cells.stirred = {place for (place,) in self._db.execute(sql)}
+        cells.stirred.update(place for (place,) in self._db.execute(sql))
 
-    def last_due(self, places: range, now_s: float, most: int) -> int:
-        """The last of these rounds that must wait no longer, or -1. It looks anew at the `most` latest."""
+    def due(self, places: range, now_s: float, most: int) -> list[int]:
+        """Those of these rounds that must wait no longer. It looks anew at the `most` latest."""
         cells = self._cells
-        for place in nlargest(most, cells.stirred):
-            cells.stirred.remove(place)
+        for place in cells.stirred.latest(places, most):
             if self._intervals.at(place).has_limits and (this := cells.load(place)).opened_s is not None:
                 passed = self._passed(this) & ~this.covered
                 if self._is_urgent(place, passed, False) or self._far.is_urgent(place):
@@ -62,7 +62,16 @@ class LimitWatch:
                 elif passed.any():
                     since_s = max(cells.time_us(place) / SECOND_US, min(this.opened_s, now_s))
                     self._due_s.setdefault(place, since_s + self._usual_s)
-        return max((x for x, due_s in self._due_s.items() if x in places and due_s <= now_s), default=-1)
+        return sorted(x for x, due_s in self._due_s.items() if x in places and due_s <= now_s)
+
+    def kinds(self, place: int) -> set[_Kind]:
+        """Of the limits that any of that round's records passes."""
+        return self._kinds(place, self._passed(self._cells.load(place)))
+
+    def _kinds(self, place: int, passed: Passed) -> set[_Kind]:
+        sides, limits, columns = np.nonzero(passed)
+        channels = self._intervals.at(place).channels[columns]
+        return {*zip(sides.tolist(), limits.tolist(), channels.tolist(), strict=True)}
 
     def close(self, this: OpenRound) -> None:
         """The round's verdict has been made. Its peaks may now follow."""
@@ -76,12 +85,13 @@ class LimitWatch:
         shown = pack_sides(np.fmax(self._kept(place)[0], _SIGNS * steps))
         self._db.execute("UPDATE peaks SET shown = ? WHERE place = ?", (shown, place))
 
-    def judge(self, head: int, now_s: float, most: int, send: Callable[[int, Decision], bytes]) -> bool:
+    def judge(self, places: range, now_s: float, most: int, send: Callable[[int, Decision], bytes]) -> bool:
         """`send` returns the verdict's digest. Returns whether it has dealt with any round's peaks."""
-        sql = "SELECT place, came_s FROM peaks INDEXED BY unshown WHERE came_s IS NOT NULL AND place < ?"
-        rows = self._db.execute(f"{sql} ORDER BY place LIMIT ?", (head, most)).fetchall()
+        sql = "SELECT place, came_s FROM peaks INDEXED BY unshown WHERE came_s IS NOT NULL"
+        sql += " AND place >= ? AND place < ? ORDER BY place LIMIT ?"
+        rows = self._db.execute(sql, (places.start, places.stop, most)).fetchall()
         done = [self._judge(place, 0 <= now_s - came_s < self._usual_s, send) for place, came_s in rows]
-        return self._far.judge(head, now_s, most, send) or any(done)
+        return self._far.judge(places, now_s, most, send) or any(done)
 
     def _judge(self, place: int, may_wait: bool, send: Callable[[int, Decision], bytes]) -> bool:
         this, (shown, _), verdicts = self._cells.load(place), self._kept(place), list[Decision]()
@@ -131,15 +141,7 @@ class LimitWatch:
         """It says so only once."""
         if not passed.any():
             return False
-        sides, limits, columns = np.nonzero(passed & ~self._passed(self._cells.load(place - 1)))
-        kinds = {
-            *zip(
-                sides.tolist(),
-                limits.tolist(),
-                self._intervals.at(place).channels[columns].tolist(),
-                strict=True,
-            )
-        }
+        kinds = self._kinds(place, passed & ~self._passed(self._cells.load(place - 1)))
         urged = self._urged.pop(key := (place, as_peaks), set())
         self._urged = dict([*self._urged.items()][-_REMEMBERED_ROUNDS:])
         self._urged[key] = urged.union(kinds)

@@ -36,6 +36,7 @@ from oddspan.feed.messages import documents, flattened, is_json, records_in, row
 from oddspan.feed.notices import Notices, brief, gist_of
 from oddspan.feed.pins import Pins
 from oddspan.feed.presets import Record
+from oddspan.feed.queues import Queued
 from oddspan.feed.repeated_hour import AutumnHours, Passage
 from oddspan.feed.revision_intervals import RevisionIntervals
 from oddspan.feed.rosters import LiveRoster
@@ -48,16 +49,10 @@ from oddspan.readings.text import as_text, shown
 from oddspan.readings.times import SECOND_US
 from oddspan.settings.schema import JSON_FORMATS, Declaration, as_toml, how_to_add, how_to_set
 
-STEP_BYTES: Final = {Stage.NEW: 1 << 20, Stage.AGAIN: 1 << 16}
 TIDY_S: Final = 600.0
 BEHIND_US: Final = 1800 * SECOND_US
 KNOWN_BY_LINES: Final = 120
 """A long table's logger is known by the sensors of so many lines."""
-_UNREAD: Final = f"""
-SELECT id, read_us, cause, lines, {", ".join(Piece._fields)} FROM pieces WHERE held = ? ORDER BY
-"""
-_ORDERS: Final = {Stage.NEW: "id", Stage.AGAIN: "read_us, id"}
-"""A piece gets a new id whenever it is held."""
 _PLAIN_JSON: Final = Declaration(format="json")
 _OF_JSON: Final = re.compile(r".*\.(nd)?jsonl?\b", re.I)
 _ZONED_FRACTION: Final = re.compile(r"(?<=:\d\d),(?=\d+(Z|[-+]\d\d:?\d\d)\b)")
@@ -72,7 +67,7 @@ _ABORTED: Final = (
     " if it is whole, release it with `oddspan held`"
 )
 _ORPHANED: Final = "this came for [sources.{}], which the site no longer has; declare that again to read it"
-_WAITS: Final = "this time is near the end of summer time, and waits for earlier lines that are read again"
+_WAITS: Final = "this time is near the end of summer time, and waits for earlier lines to be read"
 
 
 @dataclass
@@ -145,24 +140,22 @@ class PieceReader:
         """The columns of the latest tables that are no sensors', and are held alone."""
         return [*{name: None for layout in self._pins.layouts.values() for name in layout.spare_names}]
 
-    def read(self, stage: Stage, now_us: int, is_sure: bool) -> tuple[list[SourcedRecords], bool]:
-        """Some records, and whether more wait. Store them in the same transaction.
+    def read(
+        self, pieces: list[Queued], stage: Stage, overtakes: bool, now_us: int, is_sure: bool
+    ) -> tuple[list[SourcedRecords], bool]:
+        """Their records, and whether they have made held lines readable. Store them in the same transaction.
 
-        Unless this machine's clock `is_sure`, it does not settle when a piece came.
+        `overtakes` says whether earlier lines of their sensors may be unread. Unless this machine's clock
+        `is_sure`, it does not settle when a piece came.
         """
-        by_time, size, keys = defaultdict[tuple[int | None, bool, bool], list[Piece]](list), 0, []
-        unread = self._db.execute(_UNREAD + _ORDERS[stage], (stage,))
-        while size < STEP_BYTES[stage] and (found := unread.fetchone()):
-            key, came_us, cause, lines, *fields = found
-            piece = Piece(*fields)
+        by_time = defaultdict[tuple[int | None, bool, bool], list[Piece]](list)
+        for _, came_us, cause, lines, piece in pieces:
             by_time[came_us, stage == Stage.AGAIN and _WAITS not in cause, piece.released].append(piece)
-            self._held.count(cause, -lines)
-            keys.append((key,))
-            size += len(piece.body) + 1
-        unread.close()
-        self._db.executemany("DELETE FROM pieces WHERE id = ?", keys)
+            if cause:
+                self._held.count(cause, -lines)
+        self._db.executemany("DELETE FROM pieces WHERE id = ?", [(each.key,) for each in pieces])
         deliveries = list[SourcedRecords]()
-        self._overtakes = stage == Stage.NEW and self._held.are_being_read
+        self._overtakes = stage == Stage.NEW and (overtakes or self._held.are_being_read)
         if stage == Stage.AGAIN and self._held.begins_anew():
             self._autumn.begin_anew()
         for (came_us, is_again, _), own in by_time.items():
@@ -177,7 +170,7 @@ class PieceReader:
         if by_time and time.monotonic() >= self._tidy_s:
             self._tidy_s = time.monotonic() + TIDY_S
             self._heads.tidy()
-        return deliveries, size >= STEP_BYTES[stage] or bool(pinned)
+        return deliveries, bool(pinned)
 
     def _together(self, pieces: list[Piece], came_us: int | None) -> list[SourcedRecords]:
         self._places: list[tuple[_Part, int]] = []

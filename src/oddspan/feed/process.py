@@ -1,7 +1,7 @@
 """The feed's process. Each step moves records as far as they can go.
 
     files.py, mqtt.py    take what has come into the spool, whether or not any station is up
-    pieces.py            reads it by the site's declarations, which the stations tell
+    queues.py, pieces.py read a slice of it by the site's declarations, which the stations tell
     cells.py, rounds.py  put the records on rounds, and have `judge.py` judge those
     link.py              hands the verdicts to the stations, until they are saved
     audit.py             asks what the log covers, if the spool is new or the log has been restored
@@ -22,7 +22,7 @@ from pathlib import Path
 from typing import Final
 
 from oddspan.errors import UserError
-from oddspan.feed import audit
+from oddspan.feed import audit, queues
 from oddspan.feed.ahead import AHEAD_US
 from oddspan.feed.files import POLL_S, FileSources
 from oddspan.feed.held import Held, Stage
@@ -32,7 +32,7 @@ from oddspan.feed.notices import Notices
 from oddspan.feed.pieces import PieceReader
 from oddspan.feed.recall import Recalls
 from oddspan.feed.recovery import RevisionCopy
-from oddspan.feed.rounds import Rounds
+from oddspan.feed.rounds import Rounds, Unread
 from oddspan.feed.sources import FeedOptions, Wiring, require_feedable
 from oddspan.feed.spool import FILE, FeedSpool
 from oddspan.net.config import Cluster
@@ -104,6 +104,7 @@ class Feed:
         """The log's site has only a mesh, so the feed's rounds have no length yet."""
         self.is_behind = False
         """Held lines are still being read again, though that holds up no round."""
+        self._is_gathering, self._unread = False, Unread.NOTHING
 
     @property
     def _sources(self) -> list[FileSources | MqttSource]:
@@ -139,7 +140,8 @@ class Feed:
         self._spool.uptime_us = round(uptime_s * SECOND_US)
         if self._topics != self._wiring.subscriptions:
             self._resubscribe()
-        return any([source.poll() for source in self._sources if at_once or due_s >= source.due_s])
+        self._is_gathering = any([each.poll() for each in self._sources if at_once or due_s >= each.due_s])
+        return self._is_gathering
 
     def _is_sure(self, now_s: float) -> bool:
         """Whether this machine's clock may be right. It is not if it is behind the records that it has."""
@@ -268,20 +270,41 @@ class Feed:
                 self._chart(history)
 
     def read(self, now_s: float) -> bool:
-        """Returns whether more records wait. Held lines are read in small steps, beside new ones."""
-        now_us, is_sure = round(now_s * SECOND_US), self._is_sure(now_s)
+        """A slice. Returns whether more records wait. Held lines are read in small steps, beside new ones."""
+        db, self._unread = self._spool.db, Unread.NOTHING
         with self._spool.transaction():
-            again, self.is_behind = self._pieces.read(Stage.AGAIN, now_us, is_sure)
-            records, more = self._pieces.read(Stage.NEW, now_us, is_sure)
-            for layer, taken, late_s in again + records:
-                self._rounds.cells.take(layer, taken, now_s, late_s, self._rounds.intervals)
+            *unfinished, rest = queues.new_portions(db)
+            if not unfinished:
+                self.is_behind = (held := queues.held_portion(db)).has_more
+                self._read(held, Stage.AGAIN, False, now_s)
+            for portion in unfinished:
+                self._read(portion, Stage.NEW, False, now_s)
+            sources = {each.piece.source for portion in unfinished for each in portion.pieces}
+            overtakes = any(each.piece.source in sources for each in rest.pieces)
+            self._read(
+                rest._replace(has_more=self._is_gathering and not unfinished), Stage.NEW, overtakes, now_s
+            )
         self._held.tell()
-        return more or (self.is_behind and bool(again))
+        return self._unread != Unread.NOTHING
+
+    def _read(self, portion: queues.Portion, stage: Stage, overtakes: bool, now_s: float) -> None:
+        now_us, cells, head = round(now_s * SECOND_US), self._rounds.cells, self._spool.state.head
+        records, has_pinned = self._pieces.read(
+            portion.pieces, stage, overtakes, now_us, self._is_sure(now_s)
+        )
+        for layer, taken, late_s in records:
+            cells.take(layer, taken, now_s, late_s, self._rounds.intervals)
+        if has_pinned:
+            self._unread = Unread.TIMELY
+        elif portion.has_more and (records or stage == Stage.NEW):
+            last_us = max((each.taken.times.max() for each in records), default=0)
+            is_late = head is not None and last_us < cells.time_us(head) - cells.round_us // 2
+            self._unread = max(self._unread, Unread.LATE if is_late else Unread.TIMELY)
 
     def judge(self, now_s: float, known: Names, watched: tuple[int, ...], room: int) -> bool:
         """Returns whether it has judged any round."""
         with self._spool.transaction():
-            return self._rounds.judge(now_s, known, watched, room)
+            return self._rounds.judge(now_s, known, watched, room, self._unread)
 
     def stop(self) -> None:
         """Before a `close` that follows no fault."""
@@ -344,12 +367,12 @@ async def _serve(cluster: Cluster, folder: Path, options: FeedOptions) -> None:
 
 
 def _step(feed: Feed, link: FeedLink) -> bool:
-    """Returns whether there may be more to do at once. No round is judged while records wait to be read."""
+    """Returns whether there may be more to do at once."""
     busy, voice = feed.gather(time.time()), link.voice
     if voice and feed.follow(link.history, voice, now_s := time.time()):
         busy |= feed.read(now_s)
-        if not busy and (room := link.room):
-            busy = feed.judge(now_s, link.known, voice.receipt.watched if voice.receipt else (), room)
+        if room := link.room:
+            busy = feed.judge(now_s, link.known, voice.receipt.watched if voice.receipt else (), room) or busy
         busy |= feed.is_behind
     link.deliver(feed.standstill, feed.notices.summary, feed.recalls, feed.pins)
     return busy

@@ -9,10 +9,16 @@
    verdict has covered never changes, and gives no further verdict. `revision_intervals.py` has its revision.
 5. A further record for a round is a *rival*, unless its logger is faster than the rounds. It gives a late
    verdict in the first one's place. If the spool has forgotten the first, it asks the log.
+6. Live work goes first. The next rounds come before all others, and then the late ones that lie just before
+   them. Older ones wait until no backlog is unread, as it may have more for them.
+7. So do the next rounds, if the backlog has reached them. Only a live overload ends that wait. If many rounds
+   wait before its own, they are passed over as a gap, and give late verdicts.
 """
 
+import math
 import sys
 from collections.abc import Callable, Iterator, Sequence
+from enum import IntEnum
 from itertools import compress, groupby, takewhile
 from typing import Final
 
@@ -42,6 +48,20 @@ from oddspan.site.model import ranges_of, within
 LONGEST_GAP: Final = 1000
 """More rounds than this without a record are a standstill: a gap in the times, and a new clock."""
 NO_RECORD: Final = "no record of this time had reached the feed"
+LIVE_S: Final = 600.0
+"""A round is *live* for so long, and for as long again as any source may be late."""
+LEAP_ROUNDS: Final = 2000
+LEAP_CELLS: Final = 1 << 21
+"""A live overload waits behind so many rounds at most, or so many cells. Either takes a few seconds."""
+
+
+class Unread(IntEnum):
+    """What waits to be read."""
+
+    NOTHING = 0
+    LATE = 1
+    """A backlog, whose last slice lay before the next round."""
+    TIMELY = 2
 
 
 class Rounds:
@@ -60,6 +80,7 @@ class Rounds:
         self._left_at = spool.state.head
         """The head at its start, until it has judged the rounds of its absence."""
         self._gaps: list[int] = []
+        self._unread = Unread.NOTHING
         self.is_stalled = False
         """No record comes, but by this machine's clock no round is due that it could refuse."""
 
@@ -83,28 +104,31 @@ class Rounds:
     def close(self) -> None:
         self._reports.save()
 
-    def judge(self, now_s: float, known: Names, watched: tuple[int, ...], room: int) -> bool:
+    def judge(self, now_s: float, known: Names, watched: tuple[int, ...], room: int, unread: Unread) -> bool:
         """Puts about `room` verdicts at most into the outbox. Returns whether it has judged any round."""
-        state, cells, db = self._state, self.cells, self._spool.db
+        state, cells = self._state, self.cells
         size = min(room, STEP_CELLS // cells.width + 1)
         # A wall clock that is set back must not hold up the rounds.
         cells.news_s = min(cells.news_s, now_s)
         self._lateness.started_s = min(self._lateness.started_s, now_s)
-        self._now_s = now_s
+        self._now_s, self._unread = now_s, unread
         self._known, self._kept = known, None if self._site.settings.feed.save_values else watched
-        past = range(state.head or 0)
-        late, timely = (
-            list(self._ready(now_s, each, size)) for each in (past, range(past.stop, sys.maxsize))
-        )
-        if late and cells.time_us((state.head or 0) - 2) > now_s * SECOND_US + AHEAD_US:
+        pasts = self._pasts()
+        late = [this for places in pasts for this in self._ready(now_s, places, size)]
+        leap = self._leap(size)
+        first = state.head or 0 if leap is None else leap
+        timely = [*self._ready(now_s, range(first, self._timely_stop(size)), size)]
+        if late and not unread and cells.time_us((state.head or 0) - 2) > now_s * SECOND_US + AHEAD_US:
             # The clock has been set back, and all records would be late until it caught up.
-            state.head, state.newest, state.reached = None, 0, late[0].place
+            state.head, state.newest, state.reached = None, 0, min(this.place for this in late)
             state.newest_us = 0
             self.intervals.begin(0)  # Nor do the revisions' times count.
             return True
-        if timely and not db.execute("SELECT 1 FROM outbox").fetchone():
+        if timely and not unread:
             cells.prune()
-        had_late = self._judge_late(late)
+        had_late = self._judge_late(self._in_turn(late, size))
+        if timely and leap is not None:
+            self._begin_clock(leap)
         hearings = [self.intervals.hearings(this) for this in timely]
         decisions = self._verdicts([own[0] for own in hearings])
         for this, (own, *later), decision in zip(timely, hearings, decisions, strict=True):
@@ -116,13 +140,49 @@ class Rounds:
                 self._note_blanks(this.place, b"", np.zeros_like(this.covered))
             self._close(this, [own], later)
             self._advance(this.place + 1)
-        rivalled = self._judge_rivals(now_s, size)
-        peaked = self._limits.judge(state.head or 0, now_s, size, self._send_late)
-        self._mind_silence(now_s)
+        rivalled = not unread and self._judge_rivals(now_s, size)
+        peaked = any([self._limits.judge(places, now_s, size, self._send_late) for places in self._pasts()])
+        if not unread:
+            self._mind_silence(now_s)
         if had_late or timely:
             self._reports.tend()
             self._spool.remember("valued", self._valued.tobytes())
         return bool(had_late or timely or rivalled or peaked)
+
+    @property
+    def _live_rounds(self) -> int:
+        return math.ceil((LIVE_S + self._lateness.longest_s) / self._site.round_seconds)
+
+    def _pasts(self) -> list[range]:
+        """The places whose late verdicts may now be made, the live ones first."""
+        head = self._state.head or 0
+        live = range(max(head - self._live_rounds, 0), head)
+        return [live] if self._unread else [live, range(live.start)]
+
+    def _in_turn(self, late: list[OpenRound], size: int) -> list[OpenRound]:
+        """By their times, unless that leaves no room for the live ones."""
+        return sorted(late, key=lambda this: this.place) if len(late) <= size else late[:size]
+
+    def _overloads(self, size: int) -> list[int]:
+        """The live rounds from the head on that must wait no longer. This goes by the machine's clock."""
+        now = (round(self._now_s * SECOND_US) - self.cells.time_us(0)) // self.cells.round_us
+        first = max(now - self._live_rounds, self._state.head or 0)
+        return self._limits.due(range(first, sys.maxsize), self._now_s, size)
+
+    def _timely_stop(self, size: int) -> int:
+        return max(self._overloads(size), default=-1) + 1 if self._unread == Unread.TIMELY else sys.maxsize
+
+    def _leap(self, size: int) -> int | None:
+        """The round of a live overload that a backlog would hold up, unless that shows the like at once."""
+        most, db = min(LEAP_ROUNDS, LEAP_CELLS // self.cells.width), self._spool.db
+        sql = "SELECT place FROM rounds INDEXED BY unjudged WHERE opened_s IS NOT NULL AND place >= ?"
+        sql += " ORDER BY place LIMIT 1 OFFSET ?"
+        first, last = (db.execute(sql, (self._state.head or 0, n)).fetchone() for n in (0, most))
+        if first and self._unread == Unread.TIMELY:
+            last = (first[0] + most,)
+        held_up = [place for place in self._overloads(size) if place >= last[0]] if last else []
+        shown = self._limits.kinds(first[0]) if held_up else set()
+        return next((place for place in held_up if self._limits.kinds(place) - shown), None)
 
     def _judge_late(self, rounds: list[OpenRound]) -> bool:
         """Returns whether it has dealt with any."""
@@ -217,7 +277,7 @@ class Rounds:
             )
             follows_a_gap = place is not None and place < this.place
             if waits.any() and (waits & self._lacking(this, follows_a_gap, now_s)).any():
-                due = self._limits.last_due(places, now_s, size) if due is None else due
+                due = max(self._limits.due(places, now_s, size), default=-1) if due is None else due
                 if this.place > due:
                     return
             place = max(place or 0, this.place + 1)
@@ -320,17 +380,21 @@ class Rounds:
     def _refuse_until(self, stop: int) -> None:
         state = self._state
         if state.head is None or stop - state.head > LONGEST_GAP + self._site.alarms.unreached_rounds:
-            state.clock, state.origin, state.head = draw_id(), stop, stop
-        for place in range(state.head, stop):
+            self._begin_clock(stop)
+        for place in range(state.head or 0, stop):
             site = self.intervals.at(place).site
             refusal = refused(0, NO_RECORD, 0, len(site.channels))
             self._send_round(place, structs.replace(refusal, unreached=site.roster, revision=site.revision))
             medians.keep_refusal(self._spool, self.cells, self.intervals, place, self._now_s)
         self._advance(stop)
 
+    def _begin_clock(self, place: int) -> None:
+        self._state.clock, self._state.origin, self._state.head = draw_id(), place, place
+
     def _awaited(self, place: int) -> NDArray[np.bool_]:
-        time_s = self.cells.time_us(place) / SECOND_US
-        return self._lateness.awaited(time_s, self._now_s, self.cells.latest_us / SECOND_US)
+        time_s, latest_s = self.cells.time_us(place) / SECOND_US, self.cells.latest_us / SECOND_US
+        awaited = self._lateness.awaited(time_s, self._now_s, latest_s)
+        return awaited | (latest_s <= time_s) if self._unread else awaited
 
     def _send_round(self, place: int, decision: Decision) -> None:
         if decision.unreached and (awaited := self._awaited(place)[self.cells.columns]).any():

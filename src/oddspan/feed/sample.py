@@ -20,6 +20,7 @@ from oddspan.feed.notices import Notices
 from oddspan.feed.pieces import PieceReader
 from oddspan.feed.presets import PRESETS, Record
 from oddspan.feed.propose import Proposer, may_be_a_value, may_report_trouble
+from oddspan.feed.queues import new_portions
 from oddspan.feed.revision_intervals import RevisionIntervals
 from oddspan.feed.rosters import LiveRoster
 from oddspan.feed.sources import FeedOptions, Wiring, layer_of
@@ -161,7 +162,8 @@ class SourceSample:
             spool.add(
                 Piece(self._layer, self._origin, stream, 1, body, claim=SourceClaim((declared.name,)).text)
             )
-            taken, _ = reader.read(Stage.NEW, round(now_s * SECOND_US), True)
+            (portion,) = new_portions(spool.db)
+            taken, _ = reader.read(portion.pieces, Stage.NEW, False, round(now_s * SECOND_US), True)
             records = [
                 (time_us, each.layer, self._site.names[sensor], value)
                 for each in taken

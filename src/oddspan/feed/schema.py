@@ -151,6 +151,10 @@ STEPS: Final = (
     """,
     """
     ALTER TABLE rounds ADD keys BLOB;
+    ALTER TABLE pieces ADD queue INTEGER DEFAULT 0;
+    CREATE INDEX by_queue ON pieces (queue) WHERE held = 0;
+    CREATE INDEX by_stream ON pieces (stream) WHERE held = 0 AND stream != 0;
+    DROP INDEX unread;
     """,
 )
 """Each leads from the version before to its own. 0.4.0 took one, 0.4.1 eleven, and 0.5.0 fourteen.

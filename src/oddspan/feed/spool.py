@@ -10,6 +10,7 @@ therefore loses no record, and repeats none.
 
 import secrets
 import sqlite3
+import zlib
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from enum import IntEnum
@@ -71,9 +72,12 @@ class Piece(NamedTuple):
     """If it is held, the names in it that its cause is about."""
 
 
-_ADD: Final = (
-    f"INSERT INTO pieces ({', '.join(Piece._fields)}, read_us) VALUES ({'?, ' * len(Piece._fields)}?)"
-)
+_ADD: Final = f"""
+INSERT INTO pieces ({", ".join(Piece._fields)}, read_us, queue) VALUES ({"?, " * len(Piece._fields)}?, ?)
+"""
+_QUEUE: Final = f"SELECT queue FROM pieces WHERE held = 0 AND stream != {MESSAGE} AND stream = ? LIMIT 1"
+_LOG_BYTES: Final = 16 << 20
+"""SQLite's write-ahead log is cut back to this, as it would otherwise keep its greatest size."""
 
 
 class Session(Struct):
@@ -149,6 +153,7 @@ class FeedSpool:
     def _open(self) -> None:
         self.db.execute("PRAGMA journal_mode = WAL")
         self.db.execute("PRAGMA synchronous = FULL")
+        self.db.execute(f"PRAGMA journal_size_limit = {_LOG_BYTES}")
         self.db.create_function("shown", 1, lambda path: path.decode(errors="replace"))
         (version,) = self.db.execute("PRAGMA user_version").fetchone()
         if version != VERSION:
@@ -181,8 +186,11 @@ class FeedSpool:
                 self.db.execute("REPLACE INTO state (rowid, body) VALUES (1, ?)", (body,))
                 self._stored = body
 
-    def add(self, piece: Piece) -> None:
-        self.db.execute(_ADD, (*piece._replace(boot=self.boot, uptime_us=self.uptime_us), self.now_us))
+    def add(self, piece: Piece, is_bulk: bool = False) -> None:
+        """To one of its source's queues, which `queues.py` explains."""
+        own = None if piece.stream == MESSAGE else self.db.execute(_QUEUE, (piece.stream,)).fetchone()
+        (queue,) = own or (2 * zlib.crc32(piece.source.encode(errors="replace")) + is_bulk,)
+        self.db.execute(_ADD, (*piece._replace(boot=self.boot, uptime_us=self.uptime_us), self.now_us, queue))
 
     def note_round(self, name: RoundName, place: int) -> None:
         """For good, as `state.known` has only the last few clocks."""

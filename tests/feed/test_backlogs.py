@@ -1,0 +1,166 @@
+"""Live records go before backlogs, and the log ends up with the same readings. Slices are made small here."""
+
+import numpy as np
+import pytest
+
+from harness.feeds import append, readings
+from oddspan.feed import files, queues, rounds, text
+from oddspan.feed.held import Stage
+from oddspan.log.decision import PEAKS
+from oddspan.log.values import values_of
+
+LIMITS, PAST = "high = 700\nhigh_high = 800", 600
+LIVE, PIER = range(4), range(4, 8)
+
+
+@pytest.fixture(autouse=True)
+def small_slices(monkeypatch):
+    monkeypatch.setattr(text, "PIECE_BYTES", 500)
+    monkeypatch.setattr(files, "STEP_BYTES", 8000)
+    monkeypatch.setattr(files, "BULK_BYTES", 1000)
+    monkeypatch.setitem(queues.STEP_BYTES, Stage.NEW, 3000)
+    monkeypatch.setattr(rounds, "STEP_CELLS", 200)
+    monkeypatch.setattr(rounds, "LEAP_ROUNDS", 100)
+
+
+def write(path, logger, sensors, records, value=None):
+    """The first of these sensors reads `value`."""
+    if not path.exists():
+        append(path, f"time,{','.join(logger.names[each] for each in sensors)}\n")
+    for record in records:
+        own = [logger.values(record)[each] for each in sensors]
+        append(path, f"{logger.stamp(record)},{','.join(map(str, [value or own[0], *own[1:]]))}\n")
+
+
+def verdicts_before_the_overload(bench):
+    """And the steps."""
+    first = len(bench.saved)
+    for step in range(1, 100):
+        bench.step()
+        bench.save()
+        if found := [n for n, (each, _) in enumerate(bench.saved[first:]) if 900 in readings(each)]:
+            return found[0], step
+    raise AssertionError("it is not judged")
+
+
+def assert_all_saved(bench, logger, sensors, records):
+    for _ in range(2):
+        bench.run(70)
+        bench.save()
+    saved = {
+        (round((each.time_ms / 1000 - logger.start_s) / 30), sensor): own.value
+        for each, _ in bench.saved
+        if each.reason != PEAKS
+        for sensor, own in values_of(each).items()
+    }
+    assert all(saved.get((n, sensor)) == logger.values(n)[sensor] for n in records for sensor in sensors)
+
+
+@pytest.fixture
+def running(begin, path):
+    """A feed of a folder that has judged the live logger up to the present."""
+    bench, logger = begin(path.parent, at=PAST, more=LIMITS)
+    write(path.with_name("live.csv"), logger, LIVE, range(PAST - 3, PAST))
+    bench.run(16)
+    bench.save()
+    return bench, logger
+
+
+@pytest.mark.parametrize("steps_before", [0, 1, 5, 25])
+@pytest.mark.parametrize("downloads", [1, 20])
+def test_a_live_overload_is_judged_at_once_while_a_backlog_is_read(running, path, steps_before, downloads):
+    bench, logger = running
+    for part, records in enumerate(np.split(np.arange(PAST), downloads)):
+        write(path.with_name(f"pier_{part:02}.csv"), logger, PIER, records.tolist())
+    for _ in range(steps_before):
+        bench.step()
+    bench.save()
+    write(path.with_name("live.csv"), logger, LIVE, [PAST], 900)
+    before, steps = verdicts_before_the_overload(bench)
+    assert steps == 1 and before <= 26
+    assert_all_saved(bench, logger, PIER, range(PAST))
+    assert len(bench.rounds) <= 5 and len(bench.late) == PAST
+
+
+def test_a_round_that_is_judged_beside_an_unread_backlog_awaits_its_sensors(running, path):
+    bench, logger = running
+    bench.now_s += 100
+    write(path, logger, PIER, range(PAST + 1))
+    write(path.with_name("live.csv"), logger, LIVE, [PAST], 900)
+    verdicts_before_the_overload(bench)
+    assert bench.rounds[-1].awaited == bench.rounds[-1].unreached == [(4, 8)]
+
+
+@pytest.mark.parametrize("at", [PAST - 2, PAST - 2.2], ids=["a round's own", "a peak"])
+def test_an_overload_that_is_a_little_late_goes_before_a_late_backlog(running, path, at):
+    bench, logger = running
+    write(path.with_name("event.csv"), logger, [4], [PAST - 2] * (at != PAST - 2))
+    write(path, logger, range(5, 8), range(PAST - 30))
+    bench.feed.gather(bench.now_s, at_once=True)
+    for _ in range(12):
+        bench.now_s += 2
+        bench.step()
+    bench.save()
+    append(path.with_name("event.csv"), f"{logger.stamp(at)},900\n")
+    assert verdicts_before_the_overload(bench)[1] == 1 and len(bench.late) < PAST / 2
+
+
+def after_a_stop(begin, path, first_value=None):
+    bench, logger = begin(path.parent, more=LIMITS)
+    write(path.with_name("live.csv"), logger, LIVE, [0])
+    write(path, logger, PIER, [0])
+    bench.run()
+    bench.save()
+    bench.now_s += 30 * PAST
+    write(path.with_name("live.csv"), logger, LIVE, range(1, PAST), first_value)
+    write(path, logger, PIER, range(1, PAST))
+    bench.restart()
+    return bench, logger
+
+
+@pytest.mark.parametrize("first_value", [None, 900], ids=["sound", "overloaded throughout"])
+def test_the_backlogs_of_a_stopped_feed_make_whole_rounds_however_long_they_take(begin, path, first_value):
+    bench, _ = after_a_stop(begin, path, first_value)
+    while bench.step():
+        bench.now_s += 1
+    bench.save()
+    assert [each.covered for each in bench.rounds] == [8] * PAST and not bench.late
+
+
+@pytest.mark.parametrize("first_value", [None, 750], ids=["sound", "beyond a lesser limit"])
+def test_a_live_overload_waits_for_none_of_the_rounds_of_a_stopped_feed(begin, path, first_value):
+    bench, logger = after_a_stop(begin, path, first_value)
+    write(path.with_name("live.csv"), logger, LIVE, [PAST], 900)
+    assert verdicts_before_the_overload(bench)[0] == 0
+    assert_all_saved(bench, logger, range(1, 8), range(PAST))
+    write(path.with_name("live.csv"), logger, LIVE, [PAST + 6])
+    bench.run(70)
+    bench.save()
+    assert readings(bench.rounds[-1]) == logger.values(PAST + 6)[:4]
+
+
+def test_a_first_backlog_that_ends_in_a_live_overload_begins_the_log_with_that(begin, path):
+    bench, logger = begin(at=PAST, more=LIMITS)
+    write(path, logger, range(8), range(PAST))
+    write(path, logger, range(8), [PAST], 900)
+    assert verdicts_before_the_overload(bench)[0] == 0
+    assert_all_saved(bench, logger, range(8), range(PAST))
+    assert 900 in readings(bench.rounds[0])
+
+
+def test_a_flood_of_messages_holds_up_no_overload_in_a_file(running, path):
+    bench, logger = running
+    bench.hear(*(("a/H5", f'{{"time": "{logger.stamp(n)}", "value": 600}}') for n in range(PAST)))
+    write(path.with_name("live.csv"), logger, LIVE, [PAST], 900)
+    assert verdicts_before_the_overload(bench) == (0, 1)
+
+
+def test_a_line_stays_behind_the_header_in_its_own_file_s_backlog(running, path):
+    bench, logger = running
+    write(path, logger, PIER, range(PAST))
+    append(path, "time,H8,H7\n")
+    for _ in range(4):
+        bench.step()
+    append(path, f"{logger.stamp(PAST)},900,601\n")
+    verdicts_before_the_overload(bench)
+    assert {sensor: each.value for sensor, each in values_of(bench.rounds[-1]).items()} == {6: 601, 7: 900}
