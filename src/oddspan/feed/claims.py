@@ -63,11 +63,11 @@ class SourceClaims:
 
     def copies(self, piece: Piece) -> list[Piece]:
         """One for each source that is to read it now, or else one that has no owner."""
-        shares = self._shares(piece.claim, self._present(piece.origin, piece.stream == MESSAGE, piece.source))
+        shares = self._shares(piece.claim, piece.origin, piece.stream == MESSAGE, piece.source)
         return [piece if each == piece.claim else piece._replace(claim=each) for each in shares]
 
-    def _shared(self, text: str, now: SourceClaim) -> list[str]:
-        then = claim_of(text)
+    def _shared(self, text: str, origin: str, is_a_topic: bool, source: str) -> list[str]:
+        then, now = claim_of(text), self._present(origin, is_a_topic, source)
         kept = [each for each in then.owners if each in now.owners]
         passed = {*then.owners, *then.sharers, *(() if kept else then.fitting)}
         owners = kept + [each for each in now.owners if each not in passed] or [*then.owners]

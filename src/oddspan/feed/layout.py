@@ -348,12 +348,12 @@ class ColumnLayout:
                 raise UserError(f"this short row may have been cut; {cure}")
             cells = [*cells, *[""] * (self.width - len(cells))]
             return self.row(cells, habits, columns) if self.is_wanted(cells) else None
-        if any(map(as_compared, cells[len(self.headings) :])):
+        if len(cells) > len(self.headings) and any(map(as_compared, cells[len(self.headings) :])):
             raise UserError(f"it has {len(cells)} cells, but its header {len(self.headings)}")
         outlets, faults = self.plan(
             self.name_in(cells), "" if self._unit is None else str(cells[self._unit]).strip()
         )
-        found = [x for n, x in faults if n < len(cells) and as_compared(cells[n])]
+        found = [x for n, x in faults if n < len(cells) and as_compared(cells[n])] if faults else []
         for fault in found:
             if not fault.columns:
                 raise FaultError(fault)

@@ -86,7 +86,8 @@ class NumberReader:
 
     def _as_python_reads(self, cells: Sequence[Cell], habits: HabitsOf) -> list[float]:
         """The quick way, for cells with only their logger's own mark. Raises ValueError for any other."""
-        texts = [each for each in cells if isinstance(each, str)]
+        if not (texts := [each for each in cells if isinstance(each, str)]):
+            return [*map(float, cells)]
         joined = "".join(texts)
         if not (marks := [each for each in ".,_" if each in joined]):
             return [*map(float, cells)]

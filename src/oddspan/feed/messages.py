@@ -2,8 +2,8 @@
 
 import math
 import re
-from collections.abc import Callable, Iterator
-from functools import cache
+from collections.abc import Callable
+from functools import cache, lru_cache
 from typing import Any, Final
 
 import jmespath
@@ -19,6 +19,9 @@ from oddspan.settings.schema import Declaration
 
 TOPIC: Final = "_topic"
 """Under this key, expressions find the levels of the message's topic, or of its file's path."""
+KEPT_HEADERS: Final = 256
+_A_LEVEL: Final = re.compile(rf"{TOPIC}\[(-?[0-9]+)]")
+_PLAIN: Final = str, int, float
 _NOT_FINITE: Final = re.compile(
     r'("(?:[^"\\]|\\.)*+")|(?<=[:,\[\s])[-+]?(?:nan(?:\(\w*\))?|inf(?:inity)?|\d+\.?\d*e\+?\d{3,})(?=\s*[,}\]])',
     re.I,
@@ -69,48 +72,75 @@ def records_in(document: Any, declared: Declaration) -> list[Record | UserError]
     ]
 
 
-def flattened(content: Any, path: str = "") -> Iterator[tuple[str, Cell]]:
+def flattened(content: Any, path: str = "", cells: dict[str, Cell] | None = None) -> dict[str, Cell]:
+    """They are added to any `cells`."""
+    cells = {} if cells is None else cells
     if isinstance(content, dict):
         for key, each in content.items():
-            if type(each) in (str, int, float):
-                yield f"{path}.{key}" if path else key, each
+            if type(each) in _PLAIN:
+                cells[f"{path}.{key}" if path else key] = each
             else:
-                yield from flattened(each, f"{path}.{key}" if path else key)
+                flattened(each, f"{path}.{key}" if path else key, cells)
     elif isinstance(content, list):
         for index, each in enumerate(content):
-            yield from flattened(each, f"{path}[{index}]")
+            flattened(each, f"{path}[{index}]", cells)
     else:
-        yield path, "" if content is None else str(content).lower() if isinstance(content, bool) else content
+        cells[path] = (
+            "" if content is None else str(content).lower() if isinstance(content, bool) else content
+        )
+    return cells
 
 
-def row_of(
-    record: Record, cells: dict[str, Cell], declared: Declaration, origin: str
-) -> tuple[Header, list[Cell]]:
-    """Each expression gives a further column. The keys that it names are used up, as are a preset's own."""
-    own = declared.sensor_column, declared.value_column, declared.unit_column, declared.temperature_column
-    roles = [*filter(None, own), *map(str, declared.stated.time_column or ()), *declared.only]
-    used = [*PRESETS[declared.format].envelope] if declared.format in PRESETS else []
-    for text in (each for each in roles if each not in cells):
-        search, paths = _expression(text)
-        if (found := search({TOPIC: origin.split("/")} | record.fields)) is not None:
-            used += paths
-            cells |= flattened(found, text)
-    inner = tuple(path + mark for path in used for mark in ".[")
-    keys = (("" if key not in roles and (key in used or key.startswith(inner)) else key) for key in cells)
-    header = Header(
-        tuple(keys) if used else (*cells,), (record.units,) if record.units else (), record.logger
-    )
-    return header, [cell if key else "" for key, cell in zip(header.cells, cells.values(), strict=True)]
+class RecordRows:
+    """For one declaration. Like records share their header, which is worked out once."""
+
+    def __init__(self, declared: Declaration) -> None:
+        own = declared.sensor_column, declared.value_column, declared.unit_column, declared.temperature_column
+        self._roles = [*filter(None, own), *map(str, declared.stated.time_column or ()), *declared.only]
+        self._envelope = PRESETS[declared.format].envelope if declared.format in PRESETS else ()
+        self._header = lru_cache(KEPT_HEADERS)(self._headed)
+
+    def row_of(self, record: Record, cells: dict[str, Cell], origin: str) -> tuple[Header, list[Cell]]:
+        """Each expression gives a further column. The keys that it names are used up, as a preset's are."""
+        used = self._envelope
+        for text in self._roles:
+            if text not in cells:
+                search, paths = _expression(text)
+                found = search(origin, record.fields)
+                if found is not None:
+                    used += paths
+                    flattened(found, text, cells)
+        header, blanks = self._header(used, (*cells,), record.units, record.logger)
+        row = [*cells.values()]
+        for index in blanks:
+            row[index] = ""
+        return header, row
+
+    def _headed(
+        self, used: tuple[str, ...], keys: tuple[str, ...], units: tuple[str, ...], logger: tuple[str, ...]
+    ) -> tuple[Header, list[int]]:
+        """With the indices of the keys that are used up."""
+        inner = tuple(path + mark for path in used for mark in ".[")
+        left = tuple("" if x not in self._roles and (x in used or x.startswith(inner)) else x for x in keys)
+        return Header(left, (units,) if units else (), logger), [n for n, key in enumerate(left) if not key]
 
 
 @cache
-def _expression(text: str) -> tuple[Callable[[Any], Any], list[str]]:
-    """A key such as `time (UTC)` is none, and finds only itself."""
+def _expression(text: str) -> tuple[Callable[[str, dict[str, Any]], Any], tuple[str, ...]]:
+    """A search in a topic and its fields. A key such as `time (UTC)` is none, and finds only itself."""
     try:
         parsed, paths = _compiled(text)
     except ValueError:
-        return lambda fields: None, []
-    return parsed.search, paths
+        return lambda origin, fields: None, ()
+    level = int(found[1]) if (found := _A_LEVEL.fullmatch(text)) else None
+
+    def search(origin: str, fields: dict[str, Any]) -> Any:
+        levels = origin.split("/")
+        if level is not None and TOPIC not in fields and -len(levels) <= level < len(levels):
+            return levels[level]  # JMESPath would take a tenth of a message's whole time.
+        return parsed.search({TOPIC: levels} | fields)
+
+    return search, (*paths,)
 
 
 @cache

@@ -7,7 +7,6 @@
 """
 
 import codecs
-import io
 import re
 import sqlite3
 import time
@@ -32,7 +31,7 @@ from oddspan.feed.held import Held, Stage, listed
 from oddspan.feed.intake import RowIntake, SourcedRecords
 from oddspan.feed.layout import ColumnLayout, Fault, FaultError, Row, is_ruled_out
 from oddspan.feed.meanings import Cell, HabitsOf
-from oddspan.feed.messages import documents, flattened, is_json, records_in, row_of
+from oddspan.feed.messages import RecordRows, documents, flattened, is_json, records_in
 from oddspan.feed.notices import Notices, brief, gist_of
 from oddspan.feed.pins import Pins
 from oddspan.feed.presets import Record
@@ -45,7 +44,7 @@ from oddspan.feed.spool import FILE_ROWS, MESSAGE, Layer, Piece
 from oddspan.feed.text import A_STAMP, lines_of
 from oddspan.readings.numerals import NOT_A_NUMBER, is_number
 from oddspan.readings.temperatures import reworded
-from oddspan.readings.text import as_text, shown
+from oddspan.readings.text import decoded, shown
 from oddspan.readings.times import SECOND_US
 from oddspan.settings.schema import JSON_FORMATS, Declaration, as_toml, how_to_add, how_to_set
 
@@ -85,6 +84,8 @@ class _Part:
 
     def __post_init__(self) -> None:
         self.columns: list[int] = msgpack.decode(self.piece.columns) if self.piece.columns else []
+        self.former_source = None if self.declared else next(iter(claim_of(self.piece.claim).owners), None)
+        """The one that it is of, if the site no longer declares that."""
 
     def wanted(self) -> Callable[[int], bool]:
         shape, rows = msgpack.decode(self.piece.rows) if self.piece.rows else (None, ())
@@ -106,11 +107,6 @@ class _Part:
             both = Fault(known.cause, columns, known.subjects | fault.subjects)
             self.faults[row] = both if fault.columns else fault
 
-    @cached_property
-    def former_source(self) -> str | None:
-        """The one that it is of, if the site no longer declares that."""
-        return None if self.declared else next(iter(claim_of(self.piece.claim).owners), None)
-
 
 class PieceReader:
     """Under one history. `shares_warmth` says whether the feed lacks a source of temperatures."""
@@ -129,6 +125,8 @@ class PieceReader:
         self._heads = Heads(spool, self._pins, roster)
         self._intake = RowIntake(intervals, roster, notices)
         self._loggers, self._autumn, self._devices = Loggers(spool), AutumnHours(spool), Devices(spool)
+        self._rows: dict[int, tuple[Declaration, RecordRows]] = {}
+        """By the id of their declaration, which cannot be hashed."""
         self._tidy_s = 0.0
 
     @property
@@ -188,7 +186,7 @@ class PieceReader:
             part, row = self._places[line]
             part.add(row, fault)
         for part in parts:
-            if not self._is_ignored(part):
+            if part.faults and not self._is_ignored(part):
                 for piece, cause, count in self._left_of(part):
                     self._held.add(
                         piece, cause, count, came_us, Stage.AGAIN if _WAITS in cause else Stage.HELD
@@ -230,7 +228,7 @@ class PieceReader:
     def _message(self, part: _Part) -> None:
         _require_source(part)
         # A program in C may send its string's end along.
-        text = as_text(io.BytesIO(part.piece.body), self._encoding(part), "replace").read().rstrip("\0\r\n")
+        text = decoded(part.piece.body, self._encoding(part)).rstrip("\0\r\n")
         if not text.strip():
             return
         if (
@@ -257,9 +255,11 @@ class PieceReader:
                 part.add(row, _fault_of(error))
 
     def _record(self, part: _Part, row: int, record: Record) -> None:
-        fields = dict(flattened(record.fields))
+        fields = flattened(record.fields)
         declared = part.declared or self._pins.of_keys(part.piece, fields)
-        header, cells = row_of(record, fields, declared, part.piece.origin)
+        if id(declared) not in self._rows:
+            self._rows[id(declared)] = declared, RecordRows(declared)
+        header, cells = self._rows[id(declared)][1].row_of(record, fields, part.piece.origin)
         if record.device and record.device in (declared.stated.ignore or ()):
             return
         try:
@@ -412,10 +412,7 @@ class PieceReader:
         """Nothing is held of a topic or a file whose name is in `ignore`."""
         site = self._roster.site.settings.readings
         names = {*(site.ignore or ()), *((part.declared.stated.ignore or ()) if part.declared else ())}
-        return not (
-            part.faults
-            and names.isdisjoint({PurePath(part.piece.origin).name} - self._roster.index.numbers.keys())
-        )
+        return not names.isdisjoint({PurePath(part.piece.origin).name} - self._roster.index.numbers.keys())
 
     def _worded(self, part: _Part, cause: str, row: int | None = None) -> str:
         cause = _OF_AN_IMPORT.sub("", brief(cause))

@@ -16,8 +16,8 @@ import gc
 import logging
 import sqlite3
 import time
-from collections.abc import Callable
-from contextlib import ExitStack, closing, suppress
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 from typing import Final
 
@@ -61,6 +61,16 @@ _COLLECT_OBJECTS: Final = 700
 
 def _uptime() -> tuple[str, float]:
     return boot_id(), steady_s()
+
+
+@contextmanager
+def _uncollected() -> Iterator[None]:
+    """A slice's objects all live until its end, and to search them for garbage takes a fifth of its time."""
+    gc.disable()
+    try:
+        yield
+    finally:
+        gc.enable()
 
 
 class Feed:
@@ -272,7 +282,7 @@ class Feed:
     def read(self, now_s: float) -> bool:
         """A slice. Returns whether more records wait. Held lines are read in small steps, beside new ones."""
         db, self._unread = self._spool.db, Unread.NOTHING
-        with self._spool.transaction():
+        with _uncollected(), self._spool.transaction():
             *unfinished, rest = queues.new_portions(db)
             if not unfinished:
                 self.is_behind = (held := queues.held_portion(db)).has_more

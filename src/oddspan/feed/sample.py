@@ -89,7 +89,7 @@ class SourceSample:
         if not (sound := [each for each in records if isinstance(each, Record) and not each.fault]):
             first = records[0] if records else Record({}, fault="it has no record")
             raise first if isinstance(first, UserError) else UserError(first.fault)
-        cells = {key: cell for each in sound[::-1] for key, cell in flattened(each.fields)}
+        cells = {key: cell for each in sound[::-1] for key, cell in flattened(each.fields).items()}
         own = PRESETS[form.format].filled(form) if form.format in PRESETS else form
         keys = self._roles(cells, own)
         names = {key: name for name, key in keys.items()}

@@ -44,11 +44,20 @@ def headed(path: Path, header: Sequence[str], stated: ReadingsSettings) -> list[
     return [headings.get(column, cell.strip()) for column, cell in enumerate(header, 1)]
 
 
-def as_text(raw: BinaryIO, encoding: str | None, errors: str = "strict") -> TextIO:
+def _codec(start: bytes, encoding: str | None) -> str:
     """A byte-order mark overrules `encoding`, which is UTF-8 by default."""
-    marked = json.detect_encoding(raw.read(4))
+    marked = json.detect_encoding(start)
+    return encoding if encoding and marked == "utf-8" else marked
+
+
+def as_text(raw: BinaryIO, encoding: str | None, errors: str = "strict") -> TextIO:
+    codec = _codec(raw.read(4), encoding)
     raw.seek(0)
-    return io.TextIOWrapper(raw, encoding if encoding and marked == "utf-8" else marked, errors, newline="")
+    return io.TextIOWrapper(raw, codec, errors, newline="")
+
+
+def decoded(body: bytes, encoding: str | None) -> str:
+    return body.decode(_codec(body[:4], encoding), "replace")
 
 
 @contextmanager
