@@ -32,7 +32,7 @@ old copies, so it swaps one guess for another. The seed's cause was narrower: a 
 The trials gained loggers whose files have one name. 0.5.0 fails 8 of the seeds 500 to 529 with them, two of those for its zeros, and my first design none of 200 fresh ones.
 It then failed 5 of the next 145: a logger showed only a rotated copy at first, and its namesake's headed file joined that copy's stream. A file with a header now joins none in another folder.
 
-Two cases remain in which names decide. For a first file without a header, a lone copy in a neighbouring folder counts as its archive's. A numbered file counts as a copy once an earlier one has proved to be.
+Two guesses remained at first, and [were deleted later](bugs/a-new-logger-got-the-header-of-a-copy.md): that a lone copy in a neighbouring folder is a headless file's archive, and that every further numbered file is a copy.
 
 ## The writer
 

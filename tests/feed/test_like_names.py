@@ -188,12 +188,10 @@ def test_a_declared_header_goes_before_that_of_another_logger_s_copy(begin, path
     assert found == {"H1": [601], "H2": [600], "H5": [615], "H6": [600]}
 
 
-@known_issue("without a declared header, only names say whose a rotated copy is")
 @pytest.mark.parametrize("is_numbered", [False, True])
 def test_a_new_logger_s_headless_file_gets_no_header_from_another_s_copy(begin, path, is_numbered):
     found = beside_a_copy(begin, path, is_numbered)
-    with symptom():
-        assert found["H1"] == [601]
+    assert found["H1"] == [601]
 
 
 def test_a_device_that_comes_back_after_its_stand_in_is_read_at_once(begin):

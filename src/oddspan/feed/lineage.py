@@ -38,21 +38,20 @@ class Lineage:
         """A logger may write no header after a rotation, so a new file goes on in the stream of the last.
 
         That is the one which had its name, or else the latest of the series through which a link moves.
-        A declared header goes before any guess from names alone.
+        A file that may as well be another logger's follows none, so its lines are held if it has no header.
         """
         (layer, path), (stat, watch), own = key, listed, self._cursors.get(key)
         home, name = os.path.split(path)
         names = (x for x in (unrotated(path), unnumbered(path)) if x != name and self._plain[layer, x])
         original, source = next(names, unrotated(path)), os.fsencode(watch.source)
         written, series, kin = self._home(key, original), series_of(os.path.realpath(path)), list[Cursor]()
-        may_guess = not (watch.declared and watch.declared.header)
         origins = [x for x in self._kin[layer, original] if os.path.basename(x[1]) == original != name]
         origins = [x for x in origins if undated_home(x[1]) == written]
         origins = [x for x in origins if os.path.dirname(x[1]) == home] or origins
         if len(origins) == 1:
             theirs = self._cursors[origins[0]]
             has_left = origins[0] in self._rotating or theirs.is_gone
-            is_due = has_left or (is_headless and (may_guess or unrotated(path) == original))
+            is_due = has_left or (is_headless and unrotated(path) == original)
             if is_due and self._is_a_copy(key, origins[0], series):
                 return theirs
             # Its head must not become that of the file which is still being written.
@@ -68,7 +67,7 @@ class Lineage:
             own_named = [x for x in named if x[1] in watch.found or self._cursors[x].source == source]
             if watch.rank != Rank.FILE:
                 homes = written, a_year_earlier(written, stat.st_mtime) if is_headless else written
-                found = (self._written_in(x, own_named, is_headless, may_guess) for x in homes)
+                found = (self._written_in(x, own_named, is_headless) for x in homes)
                 own_named = next(filter(None, found), [])
             kin += map(self._cursors.__getitem__, own_named)
         last = max(kin, key=lambda each: each.modified_ns, default=None)
@@ -88,15 +87,15 @@ class Lineage:
             return undated_home(key[1])
         return home_of(key[1], self._plain[key[0], original])
 
-    def _written_in(self, home: str, keys: list[Key], is_headless: bool, may_guess: bool) -> list[Key]:
+    def _written_in(self, home: str, keys: list[Key], is_headless: bool) -> list[Key]:
         """A copy in another folder may have an original that is yet to come.
 
-        So it counts only for a file that needs its head, and one outside only if there is no other.
+        So it counts only for a file that needs its head, and only if it lies within that file's folder.
         """
         if not is_headless:
             return [x for x in keys if undated_home(x[1]) == home]
         own = [x for x in keys if home in (undated_home(x[1]), self._home(x, unrotated(x[1])))]
-        return [x for x in own if f"{undated_home(x[1])}/".startswith(f"{home}/")] or own * may_guess
+        return [x for x in own if f"{undated_home(x[1])}/".startswith(f"{home}/")]
 
     def _is_a_copy(self, key: Key, origin: Key, series: str) -> bool:
         """Whether a file whose content is new has been rotated from that one.
