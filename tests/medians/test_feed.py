@@ -11,7 +11,6 @@ import numpy as np
 import pytest
 
 from harness.feeds import FEED, Bench, Fed, Logger, append, wired_site
-from harness.known import known_issue, symptom
 from harness.medians import FOUR_HOURS_S, Truth, rows_in, standing, weather
 from harness.processes import until
 from harness.sites import edit_site, with_cells
@@ -200,7 +199,6 @@ def test_medians_come_back_though_the_loss_is_heard_of_before_the_logs_revisions
     assert served(archive, bench.first) == true_medians(bench, range(24))
 
 
-@known_issue("a reading without its temperature is never judged, so nothing counts it")
 def test_late_records_for_a_forgotten_block_make_a_gap_though_the_thermometer_is_dead(bench, tmp_path):
     bench.spool.medians._kept_bytes, site = 0, bench.history.site
     warm = edit_site(site.folder, tmp_path / "warm", sensors=with_cells("per_kelvin", H1=2))
@@ -213,8 +211,7 @@ def test_late_records_for_a_forgotten_block_make_a_gap_though_the_thermometer_is
     deliver(bench, archive)
     first, *others = served(archive, bench.first)
     assert others == ["NO_ROOM"] * 7
-    with symptom():
-        assert first == "NO_ROOM"
+    assert first == "NO_ROOM"
 
 
 @pytest.mark.parametrize("is_touched", [False, True])

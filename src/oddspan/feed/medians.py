@@ -2,16 +2,20 @@
 
 from collections.abc import Sequence
 from functools import partial
+from typing import Final
 
 import numpy as np
 
-from oddspan.feed.cells import RoundRecords
+from oddspan.feed.cells import RoundRecords, packed
 from oddspan.feed.revision_intervals import Hearing, RevisionIntervals
 from oddspan.feed.spool import FeedSpool
 from oddspan.medians.rule import Ints
 from oddspan.protocol.medians import BLOCK_MS
 from oddspan.settings.values import in_range
 from oddspan.site.model import Site
+
+_COLD: Final = "CREATE TABLE IF NOT EXISTS median_cold (place INTEGER PRIMARY KEY, sensors BLOB)"
+"""The readings that lacked their temperature. They count for a median, though no verdict has covered them."""
 
 
 def keep_readings(
@@ -30,6 +34,10 @@ def keep_readings(
         warmth = np.where(own, celsius, np.nan)[columns]
         readings = spool.medians.columns.readings(site, sensors, values[columns], warmth)
         spool.medians.take(time_ms, digest, readings, now_s)
+        if (cold := (gauging.per_kelvin != 0) & np.isnan(celsius) & ~np.isnan(values)).any():
+            for (bits,) in spool.db.execute("SELECT sensors FROM median_cold WHERE place = ?", (this.place,)):
+                cold |= cells.unpacked(bits)
+            spool.db.execute("REPLACE INTO median_cold VALUES (?, ?)", (this.place, packed(cold)))
 
 
 def keep_refusal(
@@ -44,6 +52,7 @@ def keep_refusal(
 
 def follow(spool: FeedSpool, cells: RoundRecords, intervals: RevisionIntervals, now_s: float) -> None:
     """Call this under each new history, before any round is judged."""
+    spool.db.execute(_COLD)
     spool.medians.judged = partial(_judged, spool, cells, intervals.latest.site)
     _keep_earlier(spool, cells, intervals, now_s)
 
@@ -51,9 +60,11 @@ def follow(spool: FeedSpool, cells: RoundRecords, intervals: RevisionIntervals, 
 def _judged(spool: FeedSpool, cells: RoundRecords, site: Site, block: int) -> Ints:
     """The spool knows for good which readings verdicts have covered, and a new one learns it from the log."""
     counts = np.zeros(cells.width, np.int64)
-    sql = "SELECT covered, count(*) FROM rounds WHERE place >= ? AND place < ? GROUP BY covered"
-    for bits, rounds in spool.db.execute(sql, (_first_place(cells, block), _first_place(cells, block + 1))):
-        counts += rounds * cells.unpacked(bits)
+    sql = """SELECT covered, coalesce(sensors, x''), count(*) FROM rounds LEFT JOIN median_cold USING (place)
+        WHERE place >= ? AND place < ? GROUP BY 1, 2"""
+    places = _first_place(cells, block), _first_place(cells, block + 1)
+    for covered, cold, rounds in spool.db.execute(sql, places):
+        counts += rounds * (cells.unpacked(covered) | cells.unpacked(cold))
     return np.append(counts[cells.columns[: site.sensors]], 0)[spool.medians.columns.numbers(site)]
 
 

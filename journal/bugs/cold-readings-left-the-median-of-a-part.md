@@ -1,0 +1,13 @@
+# Readings without their temperature left the median of a part
+
+**Found by** a model testing the archive.
+
+**How it showed.** A feed had forgotten a block in which a gauge's thermometer was dead. More of its readings came late than had come first, and their median stood.
+
+**Cause.** The feed counts a forgotten block's readings by what verdicts have covered, and no verdict covers such a reading.
+
+**Fix.** It also notes which readings lacked their temperature, and counts both.
+
+**Cost.** A small row for each round that has such a reading. A new spool cannot learn these from the log.
+
+**Test.** `test_late_records_for_a_forgotten_block_make_a_gap_though_the_thermometer_is_dead`.
