@@ -22,9 +22,9 @@ only a further reading gives a gap.
 ## Knowing that readings are missing
 
 The first design kept a bitmap of each forgotten block in the book. The feed's spool already has one, `covered`, for good, and a new spool learns it from the log. Asking that also covers blocks which 0.5.0 pruned, and a lost folder.
-It misses readings that no verdict could use, as they lacked a temperature. Those can still give the median of a part, if the block was forgotten and more of them come later than came first.
+It misses readings that no verdict could use, as they lacked a temperature, so [those are noted apart](bugs/cold-readings-left-the-median-of-a-part.md).
 
-A wired gateway has no late records. It marks a block when it drops a round, or begins a file beside a damaged one. It cannot know of an emptied folder, or of rounds that waited for a failed disk when it was killed.
+A wired gateway has no late records. It marks a block when it drops a round, or begins a file beside a damaged one. [A later fix](bugs/new-gateway-file-gave-the-median-of-a-part.md) added an emptied folder, and rounds that waited for a failed disk when it was killed.
 
 A new reason for a gap would have made stations of 0.5.0 refuse the peer, so `no_room` and `restarted` serve.
 

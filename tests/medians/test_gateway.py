@@ -2,12 +2,13 @@
 
 import asyncio
 import time
+from pathlib import Path
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
-from harness.known import known_issue, symptom
+from harness.known import cases, known_issue, symptom
 from harness.medians import FOUR_HOURS_S, Truth, rows_in, standing, weather
 from harness.processes import until
 from harness.sites import random_site
@@ -145,7 +146,6 @@ def test_a_damaged_file_is_set_aside_and_costs_the_open_block(rig):
     assert (folder / "medians.damaged").exists()
 
 
-@known_issue("a gateway cannot tell lost readings from the time before it was installed")
 @pytest.mark.parametrize("loss", ["emptied", "unwritable"])
 def test_a_gateway_that_restarts_without_its_blocks_first_readings_gives_a_gap(rig, loss):
     path = rig.folder / "data" / "gateway_0" / FILE
@@ -163,8 +163,38 @@ def test_a_gateway_that_restarts_without_its_blocks_first_readings_gives_a_gap(r
         return [row for row in rows_in(rig.batches) if row.block == min(rig.truth.rounds)]
 
     rows = until(first_block)
+    assert all(row.gap for row in rows)
+
+
+@pytest.mark.parametrize(
+    "disk",
+    cases(["full", "read-only"], known_issue("a read-only disk takes no mark"), "read-only"),
+)
+def test_readings_that_waited_in_memory_at_a_restart_cost_their_blocks(rig, monkeypatch, disk):
+    """The first block ends with round 53."""
+
+    def fail(*_):
+        raise OSError(0, disk)
+
+    rig.play(range(40))
+    rig.port._medians._thread.submit(int).result()
+    with monkeypatch.context() as failing:
+        failing.setattr(GatewayMedians, "_store", fail)
+        if disk == "read-only":
+            failing.setattr(Path, "touch", fail)
+        rig.play(range(40, 70))
+        rig.restart()
+    rig.play(range(70, ROUNDS))
+
+    def all_blocks():
+        rig.reply(ROUNDS)
+        rig.port._repeat()
+        rows = standing(rows_in(rig.batches)).values()
+        return len(rows) == 8 * len(rig.truth.rounds) and rows
+
+    rows = until(all_blocks)
     with symptom():
-        assert all(row.gap for row in rows)
+        assert sorted(row.block for row in rows if row.gap) == sorted(8 * sorted(rig.truth.rounds)[:2])
 
 
 def test_the_example_gateway_delivers_the_block_in_which_it_was_stopped(processes, cluster):  # noqa: F811

@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 from oddspan.medians.book import MedianBook
 from oddspan.medians.columns import RoundReadings
 from oddspan.medians.rule import Floats
-from oddspan.protocol.medians import MedianBatch, MedianGap
+from oddspan.protocol.medians import BLOCK_MS, MedianBatch, MedianGap
 from oddspan.protocol.messages import Saved, StationToGateway
 from oddspan.protocol.names import RoundName
 from oddspan.runtime.threads import Threads
@@ -50,6 +50,8 @@ class TakenRound(NamedTuple):
     celsius: Floats
     gap: MedianGap = MedianGap.NONE
     """If its readings had to be dropped."""
+    follows_others: bool = False
+    """The stations had already saved a round of its block."""
 
     def dropped(self) -> "TakenRound":
         none = np.empty(0)
@@ -64,6 +66,9 @@ class GatewayMedians:
         self._turn_s, self._is_for_any_log = row * TURN_S, is_for_any_log
         self._path, self._thread = folder / FILE, Threads("medians")
         self._damaged = self._path.with_suffix(".damaged")
+        self._behind = self._path.with_suffix(".behind")
+        """It is there while readings wait in memory. It is empty, so that a full disk can take it."""
+        self._has_lost = self._behind.exists()
         self._opened: tuple[sqlite3.Connection, MedianBook] | None = None
         self._trouble = Trouble(f"{self._path} can be written again")
         self._lock = threading.Lock()
@@ -77,6 +82,9 @@ class GatewayMedians:
 
     def take(self, taken: TakenRound) -> None:
         with self._lock:
+            if saved := self._saved:
+                time_ms = _time_ms(saved, taken.name, taken.began_ms, round(1000 * taken.site.round_seconds))
+                taken = taken._replace(follows_others=saved[1] // BLOCK_MS == time_ms // BLOCK_MS)
             has_room = len(self._rounds) * len(taken.sensors) < WAITING_READINGS
             self._rounds.append(taken if has_room else taken.dropped())
             self._wake()
@@ -112,6 +120,9 @@ class GatewayMedians:
         try:
             db, book = self._opened = self._opened or self._open()
             with db:
+                if self._has_lost and rounds:
+                    _lose_open_block(db, book)
+                    rounds[0] = rounds[0]._replace(gap=MedianGap.RESTARTED)
                 for each in rounds:
                     self._store(db, book, each)
                 _date(db, book, saved, undated_rounds)
@@ -125,19 +136,27 @@ class GatewayMedians:
                 f"cannot use {self._path} ({error})", "the readings for medians wait in memory"
             )
             self._shut()
+            if rounds:
+                with suppress(OSError):
+                    self._behind.touch()
             if getattr(error, "sqlite_errorcode", 0) & 0xFF in _DAMAGED:
                 with suppress(OSError):
                     self._path.replace(self._damaged)
             return
         self._trouble.end()
+        if rounds:
+            self._has_lost = False
+            with suppress(OSError):
+                self._behind.unlink()
         with self._lock:
             self._due = due or self._due
             for _ in rounds:
                 self._rounds.popleft()
 
     def _store(self, db: sqlite3.Connection, book: MedianBook, taken: TakenRound) -> None:
-        """A file that was set aside had the earlier readings of the new one's first block."""
-        gap = MedianGap.RESTARTED if not book.columns and self._damaged.exists() else taken.gap
+        """A new file cannot know who has the earlier readings of a block that has begun without it."""
+        has_begun = not book.columns and (taken.follows_others or self._damaged.exists())
+        gap = MedianGap.RESTARTED if has_begun else taken.gap
         readings = book.columns.readings(taken.site, taken.sensors, taken.values, taken.celsius)
         when = *taken.name, taken.began_ms, round(1000 * taken.site.round_seconds)
         db.execute(
@@ -161,6 +180,21 @@ class GatewayMedians:
         self._opened = None
 
 
+def _lose_open_block(db: sqlite3.Connection, book: MedianBook) -> None:
+    """The readings that came after the file's last are gone."""
+    sql = "UPDATE undated SET gap = ? WHERE rowid = (SELECT max(rowid) FROM undated)"
+    if not db.execute(sql, (MedianGap.RESTARTED,)).rowcount:
+        (block,) = db.execute("SELECT coalesce(max(block), 0) FROM median_blocks").fetchone()
+        book.lose(block * BLOCK_MS, MedianGap.RESTARTED)
+
+
+def _time_ms(saved: Saved | None, name: RoundName, began_ms: int, round_ms: int) -> int:
+    """By the stations, if they have dated a round of its clock."""
+    if saved and saved[0].clock == name.clock:
+        return saved[1] + (name.tick - saved[0].tick) * round_ms
+    return began_ms
+
+
 def _date(db: sqlite3.Connection, book: MedianBook, saved: Saved | None, may_wait: int) -> None:
     """Moves the rounds into the book, but for so many of the last whose clock the stations have not dated."""
     rounds = db.execute(
@@ -171,7 +205,7 @@ def _date(db: sqlite3.Connection, book: MedianBook, saved: Saved | None, may_wai
         del rounds[-1]
         may_wait -= 1
     for row, clock, tick, began_ms, round_ms in rounds:
-        time_ms = saved[1] + (tick - saved[0].tick) * round_ms if saved and clock == dated_clock else began_ms
+        time_ms = _time_ms(saved, RoundName(clock, tick), began_ms, round_ms)
         sql = "SELECT under, gap, columns, cells FROM undated WHERE rowid = ?"
         under, gap, *readings = db.execute(sql, (row,)).fetchone()
         book.take(time_ms, under, RoundReadings(*readings), time.time())
