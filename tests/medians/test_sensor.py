@@ -9,7 +9,6 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from harness.known import known_issue, symptom
 from oddspan.errors import DecodeError
 from oddspan.medians.rule import MOST_STEPS
 from oddspan.mesh.downlink import Heading
@@ -130,13 +129,23 @@ def test_a_pause_between_two_rounds_costs_no_block():
     assert rig.found == {0: 3, 2: 9}
 
 
-@known_issue("a sensor takes time that goes back for rounds that are played again")
 def test_rounds_that_a_new_time_zone_dates_earlier_leave_no_median_of_a_part():
     (rig := Rig(10)).take(0, [3] * 19)
     for number, block, after in (19, 0, 1), (20, 1, 2):
         rig.keeper.take(9, 20, RoundBlocks(number, 0, block, after), None)
-    with symptom():
-        assert rig.found[1] in (3, "NO_CLOCK", "REVISED")
+    assert rig.found[1] in (3, "NO_CLOCK", "REVISED")
+
+
+@pytest.mark.parametrize("reboots", [False, True])
+def test_only_the_blocks_that_recur_are_gaps_once_the_rounds_are_dated_earlier(reboots):
+    """It reads in blocks 5 to 7, and then goes on from the start of block 3."""
+    (rig := Rig(10)).flash.first = 5
+    for number in range(85):
+        if reboots and number == 35:
+            rig.reboot()
+        blocks = ((number + step + (50 if number < 25 else 5)) // 10 for step in (-1, 0, 1))
+        rig.keeper.take(3 if number < 25 else 9, 20, RoundBlocks(number, *blocks), None)
+    assert rig.found == {2: "NO_CLOCK", 3: 9, 4: 9, 5: "REVISED", 6: "REVISED", 7: "REVISED", 8: 9}
 
 
 def test_a_sensor_sends_the_last_day_once_a_day_and_nothing_before_its_first_block():

@@ -73,6 +73,8 @@ class MedianFlash(Struct, array_like=True):
     """The last block that was taken by cable."""
     first: int | None = None
     """The block in which it first sampled."""
+    redated: tuple[int, int] | None = None
+    """The round from which dates have gone back, and the last block that it had read in before that."""
 
 
 class OpenBlock(Struct, array_like=True):
@@ -138,6 +140,8 @@ class MedianKeeper:
             is_replayed = (number + 1, block) == (self._next, self._block)
             if is_replayed and np.array_equal((value, celsius), self._last, equal_nan=True):
                 return
+            if number >= self._next > 0 and block < self._block:
+                self._flash.redated = number, max(self._block, self._last_recurring(number) or self._block)
             if is_next and self._versions:  # The rounds have paused, so it could not foresee the block's end.
                 self._keep(self._median(self._versions))
             self._begin(blocks, version, is_whole=is_next or not number)
@@ -155,7 +159,10 @@ class MedianKeeper:
             self._keep(self._median(self._versions))
 
     def _begin(self, blocks: RoundBlocks, version: int, is_whole: bool) -> None:
-        """A round that it has missed costs that round's block. Time goes back only if rounds are replayed."""
+        """A round that it has missed costs that round's block. So do readings that it has dropped.
+
+        Replayed rounds take the place of the first ones, but rounds that are dated earlier come on top.
+        """
         flash, medians = self._flash, self._flash.medians
         while medians and medians[-1].block > blocks.block:
             medians.pop()
@@ -166,6 +173,13 @@ class MedianKeeper:
                 self._keep(SensorMedian(missed, version, gap=gap))
         self._values, self._celsius = StepCounts(), StepCounts()
         self._versions = None if medians and medians[-1].block == blocks.block else (version, version)
+        last = self._last_recurring(blocks.round)
+        if self._versions and last is not None and flash.first <= blocks.block <= last:
+            self._keep(SensorMedian(blocks.block, version, gap=MedianGap.REVISED))
+
+    def _last_recurring(self, number: int) -> int | None:
+        redated = self._flash.redated
+        return redated[1] if redated and redated[0] <= number else None
 
     def _median(self, versions: tuple[int, int]) -> SensorMedian:
         head = self._block, versions[0], versions[1] - versions[0]
