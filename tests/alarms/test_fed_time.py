@@ -260,3 +260,7 @@ def test_one_shelving_of_both_sides_tells_each_alarm_its_own_end(tmp_path):
     assert len({*ends.values()}) == 2
     assert {each["id"]: each["actions"][-1]["until"] for each in alarms} == ends
     assert {each["alarm"]: each["action"]["until"] for each in events if each["action"]} == ends
+    years = {each["id"]: each["raised"][:4] for each in alarms}
+    assert len({*years.values()}) == 2
+    assert {each["id"]: each["shelved"]["time"][:4] for each in alarms} == years
+    assert {each["alarm"]: each["time"][:4] for each in events if each["action"]} == years

@@ -186,7 +186,7 @@ class StoredEvent(Struct, frozen=True, array_like=True, omit_defaults=True):
     act: int | None = None
     """The `cleared` that follows a reset has that act too, for its time, but is not an action."""
     time_ms: int | None = None
-    """That of the `ClockNote` that made it, or of the page that it tells of if its round is earlier."""
+    """That of the fed side or the `ClockNote`, or of the page that it tells of if its round is earlier."""
 
     @property
     def rise(self) -> Rise:

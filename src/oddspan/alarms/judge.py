@@ -260,8 +260,11 @@ class AlarmJudge:
             return Finding(outcome=ActionOutcome(note.number, act.nonce, note.body, None, refusal))
         finding = Finding(outcome=ActionOutcome(note.number, act.nonce, note.body, deed, None))
         if isinstance(act, Act):
-            fed_shelf = self._as_deed(note.number, act, True).shelf if self._knows_feed(act) else None
-            finding.events = self._panel.take_act(act, note.number, deed, self._finder(), fed_shelf)
+            fed = self._as_deed(note.number, act, True) if self._knows_feed(act) else None
+            for event in self._panel.take_act(act, note.number, deed, self._finder(), fed and fed.shelf):
+                if fed and event.time_ms is None and self._panel.is_fed(event.alarm):
+                    event = replace(event, time_ms=fed.time_ms)
+                finding.events.append(event)
         elif isinstance(act, Pin):
             self._take_pin(act, deed)
         else:
@@ -274,7 +277,7 @@ class AlarmJudge:
         return (first is not None and first < note) or any(each.nonce == nonce for each in outcomes)
 
     def _is_of_fed_side(self, act: Action) -> bool:
-        """An action on both sides bears the mesh's time."""
+        """An action on both sides bears the mesh's time, but its fed alarms' events bear their side's."""
         if isinstance(act, PlanWorks):
             return self._sides_of(act) == [True]
         if isinstance(act, EndWorks):

@@ -389,21 +389,23 @@ class Episodes:
             alarm = _ALARM.decode(body) if as_converted else panel.now(_ALARM.decode(body))
             name, active, shelf = alarm.origin.alarm, alarm.cleared is None, alarm.shelf
             acts = tables.execute(actions, (alarm.id, SHOWN_ACTIONS)).fetchall()[::-1]
+            deeds = {act: self._deed_in(act, _EVENT.decode(event)) for act, event in acts}
+            acknowledged = alarm.acknowledged
             yield Episode(
                 alarm,
                 wanting.get(name, []) if active and name.kind not in LATCHED else alarm.last_rise.sensors,
-                None if alarm.acknowledged is None else self._deed(alarm.acknowledged),
-                None if shelf is None else self._deed(shelf.act)._replace(shelf=shelf),
-                [self._deed_in(act, _EVENT.decode(event)) for act, event in acts],
+                None if acknowledged is None else deeds.get(acknowledged) or self._deed(acknowledged),
+                shelf and (deeds.get(shelf.act) or self._deed(shelf.act))._replace(shelf=shelf),
+                [*deeds.values()],
                 self.site.revision if active else alarm.origin.revision,
                 panel.tracker_of(alarm.id).limits.incidents.get(alarm.id) if active else None,
             )
 
     def _deed_in(self, act: int, event: StoredEvent) -> StoredAction:
-        """An action on both sides bears the mesh's shelf, and has given the fed side's alarms another."""
+        """An action on both sides bears the mesh's time and shelf. A fed alarm's event has its side's."""
         deed, shelf = self._deed(act), event.alarm.shelf
         is_fed = shelf and (shelf.act, shelf.until_round) == (act, BY_FED_TIME)
-        return deed._replace(shelf=shelf) if is_fed else deed
+        return deed._replace(time_ms=event.time_ms or deed.time_ms, shelf=shelf if is_fed else deed.shelf)
 
     def _happenings(
         self, tables: sqlite3.Connection, clauses: str, **bindings: Any
