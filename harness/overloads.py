@@ -158,7 +158,10 @@ class Overloads:
                 groups, reach_ms = [], -math.inf
                 for overrun in sorted(overruns, key=lambda overrun: overrun[2][0].time_ms):
                     first = overrun[2][0]
-                    groups += [[]] * (first.time_ms > reach_ms)
+                    now = {each[:2] for each in overruns if each[2][0].time_ms == first.time_ms}
+                    had = {x[:2] for each in groups[-1:] for x in each if x[2][0].time_ms < first.time_ms}
+                    if first.time_ms > reach_ms or now & had:
+                        groups, reach_ms = [*groups, []], -math.inf
                     groups[-1].append(overrun)
                     pause_ms = (self.off_rounds + 0.5) * lengths.get(first.round, ROUND_MS)
                     reach_ms = max(reach_ms, first.time_ms + pause_ms)

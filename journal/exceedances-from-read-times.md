@@ -32,3 +32,27 @@ The first row's difference is within the machine's noise. The file's version has
 
 **Checks.** The independent computation now takes its evidence from all verdicts, and the peak from all limits. 500 seeds agree, and so do 250 in which stretches of late verdicts never come,
 both filed in random batches and filed at once.
+
+## Where a chain ends
+
+Under a tight limit some sensor passes anew in every few rounds, so [the chain of roots never ended](bugs/tight-limit-gave-one-endless-exceedance.md). Only the last of these options was built.
+
+| option | why not |
+|---|---|
+| A new passing of the wider limit begins a new exceedance | It does nothing for a channel with one limit |
+| Cut a chain after a quarter of an hour, or at fixed times | A slow convoy or a warm afternoon would count several times, and the length suits only one pace of rounds |
+| Cut between two peaks | A peak grows while its sensor stays beyond, so old cuts would keep moving |
+| **A member that passes the same limit anew begins the next** | Chosen. A load that travels passes each sensor once, however long it takes, and no constant is needed |
+
+Amid sensors that hover at a limit, a cut can still fall within one overload, and two overloads that come before any sensor has repeated are still one.
+
+A cut depends on the cut before it, so a burst can no longer just grow. The register makes bursts again from the one that a changed root could join, until one begins where it did before.
+Both independent computations gained the rule, and 160 seeded logs and 80 with holes agree with theirs. `python -m benchmarks.exceedances` gave these, once each, on an overloaded machine:
+
+| | before | after |
+|---|---|---|
+| 10 days with five cracks and 20 overloads a day: filing, and the file | 7.0 s, 0.8 MB | 5.2 s, 0.8 MB |
+| 1 day with 1,000 sensors hovering at the limit: filing, and the file | 6.6 s, 5.7 MB | 7.5 s, 6.2 MB |
+| The same: exporting all, which are now many | 0.9 s | 1.9 s |
+
+The differences in filing are within the machine's noise.

@@ -158,8 +158,10 @@ class Expected:
         """The first and the last round, the widest limit, the members, and the peak's value."""
         for limits in ("high", "high_high"), ("low", "low_low"):
             groups, begun = [], -inf
-            for passing in sorted(each for limit in limits for each in self._passings(limit)):
-                if passing[0][0] - begun > OFF_ROUNDS:
+            for passing in (passings := sorted(each for limit in limits for each in self._passings(limit))):
+                now = {each[1:] for each in passings if each[0][0] == passing[0][0]}
+                had = {each[1:] for group in groups[-1:] for each in group if each[0][0] < passing[0][0]}
+                if passing[0][0] - begun > OFF_ROUNDS or now & had:
                     groups.append([])
                 groups[-1].append(passing)
                 begun = passing[0][0]

@@ -209,7 +209,6 @@ def test_a_mesh_s_overload_has_its_peak_behind_eight_worse_sensors(tmp_path):
         assert overload["peak"] and overload["peak"]["value"] == 90
 
 
-@known_issue("sensors that pass a limit in turn join all that follows into one exceedance")
 def test_each_overload_is_listed_though_sound_sensors_keep_passing_a_tight_limit(tmp_path):
     readings = np.zeros((200, 24))
     for round in range(0, 200, 3):
@@ -219,5 +218,4 @@ def test_each_overload_is_listed_though_sound_sensors_keep_passing_a_tight_limit
         save_readings(cluster, readings)
         peaks = {each["peak"]["value"] for each in listed(cluster)}
     assert 120 in peaks
-    with symptom():
-        assert 100 in peaks
+    assert 100 in peaks

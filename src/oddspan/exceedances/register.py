@@ -9,7 +9,7 @@ import zlib
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from contextlib import closing, suppress
-from itertools import groupby, takewhile
+from itertools import groupby
 from pathlib import Path
 from typing import Final
 
@@ -26,22 +26,25 @@ from oddspan.log.database import connect, copied
 FILE: Final = "exceedances.sqlite"
 FAULTS: Final = sqlite3.Error, zlib.error, msgspec.DecodeError, UnicodeDecodeError
 """What a file that is damaged, or cannot be written, raises."""
-_VERSION: Final = 4
+_VERSION: Final = 5
 _SCHEMA: Final = f"""
 BEGIN;
 {read_times.SCHEMA}
-CREATE TABLE overruns (root_ms INTEGER, first_ms INTEGER, last_ms INTEGER, until_ms INTEGER, body BLOB);
-CREATE INDEX overruns_by_root ON overruns (root_ms);
+CREATE TABLE overruns (
+    side BLOB, root_ms INTEGER, first_ms INTEGER, last_ms INTEGER, until_ms INTEGER, body BLOB
+);
+CREATE INDEX overruns_by_root ON overruns (side, root_ms);
 CREATE INDEX overruns_by_beginning ON overruns (first_ms);
 CREATE INDEX overruns_by_last ON overruns (last_ms);
 CREATE INDEX overruns_by_end ON overruns (until_ms, first_ms);
 CREATE TABLE bursts (side BLOB, first_ms INTEGER, until_ms INTEGER, last_ms INTEGER, body BLOB);
-CREATE INDEX bursts_by_end ON bursts (side, until_ms, first_ms);
+CREATE INDEX bursts_by_side ON bursts (side, first_ms);
 CREATE INDEX bursts_by_beginning ON bursts (first_ms, side, last_ms);
 CREATE TABLE bookmark (id INTEGER PRIMARY KEY, body BLOB);
 PRAGMA user_version = {_VERSION};
 COMMIT;
 """
+_BEGINS: Final = "SELECT 1 FROM bursts WHERE side = ? AND first_ms = ?"
 
 
 class ReadSoFar(Struct, frozen=True):
@@ -134,7 +137,7 @@ class Register:
                 ends = self._read_times.nearest(each.sensors, each.last_ms, 1)
                 later.update(time_ms for time_ms, _ in ends if time_ms > until_ms)
             if not later:
-                return self._file_bursts(filed, left)
+                return self._file_bursts(filed + left)
             later.remove(until_ms := min(later))
             changed = []
             filed += self._root(self._take("WHERE first_ms = ?", until_ms), changed)
@@ -146,7 +149,8 @@ class Register:
         for each in sorted(overruns, key=lambda each: each.beginning):
             for part in self._rooted(each):
                 times_ms = part.root.time_ms, part.beginning.time_ms, part.last_ms, part.until_ms
-                self._db.execute("INSERT INTO overruns VALUES (?, ?, ?, ?, ?)", (*times_ms, packed(part)))
+                row = msgpack.encode(part.side), *times_ms, packed(part)
+                self._db.execute("INSERT INTO overruns VALUES (?, ?, ?, ?, ?, ?)", row)
                 filed.append(part)
                 if part.root != each.root:
                     left.append(each)
@@ -163,19 +167,30 @@ class Register:
         roots[overrun.beginning] |= rest
         return [structs.replace(overrun.only(own), root=root) for root, own in roots.items() if own]
 
-    def _file_bursts(self, filed: list[Overrun], left: list[Overrun]) -> None:
-        """A burst only grows, unless an overrun has left it. Then it is made again from all that it has."""
-        for side, root_ms in {(each.side, each.root.time_ms) for each in left}:
-            for burst in self._take_bursts(msgpack.encode(side), root_ms, root_ms):
-                filed += self._overruns(
-                    "WHERE root_ms BETWEEN ? AND ?", burst.beginning.time_ms, burst.until_ms
-                )
-        for side in {each.side for each in filed}:
-            key = msgpack.encode(side)
-            for part in bursts(Burst.of(each) for each in filed if each.side == side):
-                (whole,) = bursts([part, *self._take_bursts(key, part.beginning.time_ms, part.until_ms)])
-                row = key, whole.beginning.time_ms, whole.until_ms, whole.last_ms, packed(whole)
-                self._db.execute("INSERT INTO bursts VALUES (?, ?, ?, ?, ?)", row)
+    def _file_bursts(self, changed: list[Overrun]) -> None:
+        """These have come under their roots, or have left them. A lasting one's root can be years back."""
+        roots = sorted({(each.side, each.root.time_ms) for each in changed})
+        for (side, _), own in groupby(roots, lambda root: (root[0], root[1] // HOUR_MS)):
+            times_ms = [time_ms for _, time_ms in own]
+            self._make_bursts(msgpack.encode(side), times_ms[0], times_ms[-1])
+
+    def _make_bursts(self, side: bytes, first_ms: int, last_ms: int) -> None:
+        """From the one that a root in this time could join, up to the first that begins as it did before."""
+        db, stop_ms, rows = self._db, NEVER_MS, []
+        query = "SELECT first_ms, until_ms FROM bursts WHERE side = ? AND first_ms < ? ORDER BY first_ms DESC"
+        before = db.execute(f"{query} LIMIT 1", (side, first_ms)).fetchone()
+        start_ms = before[0] if before and first_ms <= before[1] else first_ms
+        query = "SELECT body FROM overruns WHERE side = ? AND root_ms >= ? ORDER BY root_ms"
+        with closing(db.execute(query, (side, start_ms))) as found:
+            for burst in bursts(unpacked(body, Overrun) for (body,) in found):
+                key = side, burst.beginning.time_ms
+                if key[1] > last_ms and db.execute(_BEGINS, key).fetchone():
+                    stop_ms = key[1]
+                    break
+                rows.append((*key, burst.until_ms, burst.last_ms, packed(burst)))
+        query = "DELETE FROM bursts WHERE side = ? AND first_ms >= ? AND first_ms < ?"
+        db.execute(query, (side, start_ms, stop_ms))
+        db.executemany("INSERT INTO bursts VALUES (?, ?, ?, ?, ?)", rows)
 
     def _overruns(self, where: str, *times_ms: int) -> list[Overrun]:
         rows = self._db.execute(f"SELECT body FROM overruns {where}", times_ms)
@@ -185,14 +200,6 @@ class Register:
         found = self._overruns(where, *times_ms)
         self._db.execute(f"DELETE FROM overruns {where}", times_ms)
         return found
-
-    def _take_bursts(self, side: bytes, first_ms: int, until_ms: int) -> list[Burst]:
-        """Removes those that an overrun could join by beginning in this time. A side's do not overlap."""
-        query = "SELECT rowid, first_ms, body FROM bursts WHERE side = ? AND until_ms >= ? ORDER BY until_ms"
-        with closing(self._db.execute(query, (side, first_ms))) as later:
-            rows = list(takewhile(lambda row: row[1] <= until_ms, later))
-        self._db.executemany("DELETE FROM bursts WHERE rowid = ?", (row[:1] for row in rows))
-        return [unpacked(body, Burst) for *_, body in rows]
 
 
 def _memory() -> sqlite3.Connection:

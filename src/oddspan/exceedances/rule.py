@@ -6,6 +6,8 @@
    between them. It then has that one's *root*. Otherwise its root is its own beginning.
 3. The overruns of a channel's upper limits, or of its lower ones, form one *burst*, as long as each root
    lies within a pause of the last. A burst is served as an exceedance.
+4. A sensor has one root for each limit in a burst. A second begins the next burst, with all roots of its
+   time. So sensors that keep passing a tight limit in turn cannot join every overload into one.
 
 Only roots join, so a member that stays beyond a limit hides no later overload. Overruns are unions of spans
 of time, and roots follow from them and from the times of all readings. So the order in which verdicts
@@ -15,7 +17,9 @@ A set of sensors is an integer with a bit for each, as thousands can pass a limi
 """
 
 import sys
+from collections import defaultdict
 from collections.abc import Iterable, Iterator
+from itertools import groupby
 from typing import Final, NamedTuple, Self
 
 import numpy as np
@@ -105,7 +109,7 @@ class Overrun(Struct, frozen=True, array_like=True):
 
 
 class Burst(Struct, frozen=True, array_like=True):
-    """An overrun whose root lies up to `until_ms` joins it."""
+    """An overrun whose root lies up to `until_ms` can join it."""
 
     side: tuple[int, str, int]
     sensors: int
@@ -252,13 +256,21 @@ def merged(known: list[Overrun], news: Iterable[Overrun]) -> tuple[list[Overrun]
     return overruns, has_moved
 
 
-def bursts(parts: Iterable[Burst]) -> list[Burst]:
-    """All are of one side."""
-    found: list[Burst] = []
-    for each in sorted(parts, key=lambda each: each.beginning):
-        goes_on = found and each.beginning.time_ms <= found[-1].until_ms
-        found.append(found.pop().joined(each) if goes_on else each)
-    return found
+def bursts(overruns: Iterable[Overrun]) -> Iterator[Burst]:
+    """All are of one side, and come in the order of their roots' times."""
+    last: Burst | None = None
+    passed = defaultdict[LimitName, int](int)
+    for time_ms, group in groupby(overruns, lambda each: each.root.time_ms):
+        own = list(group)
+        if last and (time_ms > last.until_ms or any(each.sensors & passed[each.limit] for each in own)):
+            yield last
+            last = None
+            passed.clear()
+        for each in own:
+            last = last.joined(Burst.of(each)) if last else Burst.of(each)
+            passed[each.limit] |= each.sensors
+    if last:
+        yield last
 
 
 def _runs(overruns: Iterable[Overrun]) -> list[Overrun]:
