@@ -11,7 +11,7 @@ from harness.web.fake import decide, served
 from harness.web.helpers import answered, eventually, http
 from harness.web.receiver import changes, receiving
 from harness.web.reports import words
-from oddspan.alarms.drifts import DAY_MS, DriftCheck
+from oddspan.alarms.drifts import DAY_MS, DriftCheck, StoredDrift
 from oddspan.alarms.findings import Started
 from oddspan.api.models import Alarm
 from oddspan.history import snapshot
@@ -162,6 +162,25 @@ def test_a_report_between_a_drift_alarms_date_and_its_check_has_it_as_active(tmp
         assert "There was no alarm in this period" in words(cluster.urls[0], "2027-02-25", "2027-02-26")
         text = words(cluster.urls[0], "2027-03-02", "2027-03-05")
     assert "2 sensors drifting" in text and "There was no alarm" not in text
+
+
+def test_a_past_report_does_not_call_a_drift_shelved_that_was_shelved_only_afterwards(tmp_path):
+    """The check that finds it doubled within the period comes after the shelving."""
+    with served(creeping_site(tmp_path, SENSORS), tmp_path) as cluster:
+        for day in 55, 60, 70, 80:
+            cluster.save(
+                replace(decide(cluster.site, cluster.tip.rounds), time_ms=(FIRST_DAY + day) * DAY_MS)
+            )
+        drift = StoredDrift(2, 0, FIRST_DAY + 56, 630, 600, 10, None, 0)
+        cluster.save_note(msgspec.msgpack.encode(DriftCheck(0, FIRST_DAY + 57, 0, [drift])))
+        act(cluster, "shelve", seconds=3600)
+        doubled = drift._replace(day=FIRST_DAY + 58, value=700)
+        cluster.save_note(msgspec.msgpack.encode(DriftCheck(0, FIRST_DAY + 59, 0, [doubled])))
+        last = [*oddspan.Results(cluster.urls[0]).events()][-1]
+        assert (last.change, last.shelved, last.time) == ("raised", True, "2027-03-01T00:00:00Z")
+        then, now = (words(cluster.urls[0], "2027-02-25", end) for end in ("2027-03-03", None))
+    assert "Still active, not acknowledged" in then and "1 shelved" not in then
+    assert "1 shelved" in now
 
 
 def test_a_shared_alarm_is_reset_by_naming_all_its_sensors_and_fewer_are_told_its_id(cluster):

@@ -2,7 +2,6 @@
 
 import pytest
 
-from harness.known import known_issue, symptom
 from harness.tellings.trial import Case, differences, shrunk
 from harness.tellings.truth import TRAITS
 from harness.tellings.ways import WAYS
@@ -16,14 +15,11 @@ MIXES = [
     (5, "damage overloads outages late dead_mesh small_spool"),
     (2, "live_mesh follower"),
     (1010, "damage from_before"),
+    (2006, "overloads outages dated_mesh"),
+    (3029, "damage shuffled dead_mesh discard"),
     (3038, "overloads rename"),
+    (3052, "outages blackout tilts live_mesh"),
 ]
-OPEN = [
-    (2006, "overloads outages dated_mesh", "report's alarms", "a reset bears the dated mesh's time"),
-    (3029, "damage shuffled dead_mesh discard", "report's alarms", "a report has an alarm that was over"),
-    (3052, "outages blackout tilts live_mesh", "report's availability", "slow gauges count otherwise"),
-]
-"""The tellings that still fail: a seed, its traits and ways, the one figure that is wrong, and why."""
 
 
 def case(seed, features):
@@ -36,18 +32,8 @@ def test_a_mix_of_tellings_gives_the_true_figures(seed, features):
     assert not found, "\n".join(map(str, found))
 
 
-@pytest.mark.parametrize(
-    ("seed", "features", "figure"), [pytest.param(*row, marks=known_issue(why)) for *row, why in OPEN]
-)
-def test_a_telling_that_was_found_to_differ_gives_the_true_figures(seed, features, figure):
-    found = differences(case(seed, features))
-    assert {each.figure for each in found} <= {figure}, "\n".join(map(str, found))
-    with symptom():
-        assert not found
-
-
 def test_each_trait_and_way_is_played_here():
-    assert {name for _, features, *_ in MIXES + OPEN for name in features.split()} == {*TRAITS, *WAYS}
+    assert {name for _, features in MIXES for name in features.split()} == {*TRAITS, *WAYS}
 
 
 def test_a_feed_that_overlooks_a_restore_is_found_and_shrunk_to_that(monkeypatch):

@@ -11,7 +11,6 @@ import pytest
 from msgspec import structs
 
 import oddspan
-from harness.known import cases, known_issue, symptom
 from harness.overloads import limited_site, save_readings
 from harness.sites import with_cells, write_site
 from harness.web import dashboard
@@ -568,17 +567,14 @@ def test_a_sensor_that_is_beyond_a_limit_since_its_clock_went_back_is_not_called
     assert "all back" not in text
 
 
-@known_issue("a rise bears the median of the rounds that raised it, and the time of their last")
 def test_the_value_at_which_an_alarm_was_raised_is_of_that_time_or_is_called_a_median(tmp_path):
     with served(small_site(tmp_path), tmp_path) as cluster:
         for steps in 4000, 5000, 6000:
             cluster.save(outliers={4: (steps, steps - 2000)})
         (sentence,) = re.findall(r"Raised on 2027-03-02 08:31:00 [^.]*", words(cluster))
-    with symptom():
-        assert "at 600" in sentence or "median" in sentence
+    assert "at 600" in sentence or "median" in sentence
 
 
-@known_issue("a plot is drawn however few rounds the period has")
 def test_a_report_draws_no_plot_of_a_single_point(tmp_path):
     def plots(end):
         return report(oddspan.Results(cluster.urls[0]), "2027-03-02T08:33", end).count('aria-label="Value')
@@ -587,18 +583,14 @@ def test_a_report_draws_no_plot_of_a_single_point(tmp_path):
         cluster.save(outliers=[4], times=12)
         of_four, of_one = plots("2027-03-02T08:35"), plots("2027-03-02T08:33:20")
     assert of_four == 1
-    with symptom():
-        assert not of_one
+    assert not of_one
 
 
-@pytest.mark.parametrize(
-    "is_back", cases([False, True], known_issue("only sensors that are still beyond are located"), True)
-)
+@pytest.mark.parametrize("is_back", [False, True])
 def test_a_limit_alarm_that_stands_has_its_location(tmp_path, is_back):
     readings = np.zeros((20, 12))
     readings[5 : 6 if is_back else 20, [2, 4, 6]] = 90
     with served(limited_site(tmp_path, 12), tmp_path) as cluster:
         save_readings(cluster, readings)
         (row,) = re.findall(r"S2, S4,? (?:and )?S6 .*?In all, 3 beyond", words(cluster))
-    with symptom():
-        assert "at x 2 to 6" in row
+    assert "at x 2 to 6" in row

@@ -124,7 +124,10 @@ class Case:
 
     @property
     def shelved(self) -> bool:
-        return self.latest.shelved
+        """A drift's rise says how it stood when that was saved, which can be long after its date."""
+        own = (each for each in self.events if each.alarm == self.latest.alarm)
+        timely = [each for each in own if not (each.kind == "drift" and each.change == "raised")]
+        return bool(timely) and timely[-1].shelved
 
     @property
     def unheeded(self) -> bool:
@@ -172,7 +175,7 @@ def cases(events: Iterable[Event], rounds: range, selected: Sequence[int], start
         if own[0].change != "raised":  # Only an action on it is left.
             continue
         following = bisect_left(selected, own[0].round)
-        passed = 0 < following < len(selected) and own[-1].round < selected[following]
+        passed = not own[0].fed and 0 < following < len(selected) and own[-1].round < selected[following]
         stands = not any(each.change == "cleared" for each in own)
         if stands or (_lies_in(own[-1], rounds, start_s) and not passed):
             by_subject[own[0].kind, own[0].reading.sensor if own[0].reading else alarm] += own
@@ -247,19 +250,17 @@ def _take_beyond(
 
 
 def acted_s(event: Event, stop: int) -> float:
-    """The time of an action or a fed round's event that came just before round `stop`, or minus infinity.
+    """The time of an action that came just before round `stop`, or minus infinity.
 
-    Only these go by their times, as one in a standstill comes long after its round. All other events go by
-    their rounds, since the log's times may have gone back.
+    One in a standstill comes long after its round. Any other goes by its round, unless it `is_dated`,
+    since the log's times may have gone back.
     """
-    return (
-        seconds(event.time) if (event.action or event.fed) and event.round >= stop - ACTING_ROUNDS else -inf
-    )
+    return seconds(event.time) if event.action and event.round >= stop - ACTING_ROUNDS else -inf
 
 
 def is_dated(event: Event) -> bool:
-    """It belongs to the time of its readings. Its round says only when it was saved, as after a backlog."""
-    return (event.fed or event.kind == "drift") and not (event.action or event.late)
+    """It goes by its time alone. Its round says only how far the mesh had come when it was saved."""
+    return event.fed or (event.kind == "drift" and not (event.action or event.late))
 
 
 def _lies_in(event: Event, rounds: range, start_s: float) -> bool:

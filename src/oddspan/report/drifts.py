@@ -26,7 +26,7 @@ def drift_plot(results: Results, drifts: list[SensorDrift], end: date) -> DriftP
     rise = date.fromisoformat(drawn[0].day)
     names = [each.sensor for each in drawn]
     rows = results.archive(names, start=rise - _BEFORE, end=max(end, rise), interval="1d").rows()
-    if not rows:
+    if len({time for _, time, *_ in rows}) < 2:
         return None
     days = {(name, time.timestamp()): (value, celsius) for name, time, value, celsius in rows}
     times = sorted({time_s for _, time_s in days})

@@ -15,7 +15,7 @@ from oddspan.api.models import PLAYED_OUT, Event, Overview, Revision, Round
 from oddspan.api.periods import Rounds
 from oddspan.errors import UserError
 from oddspan.report.cases import ACTING_ROUNDS, Case, acted_s, at_the_end, cases, is_dated
-from oddspan.report.fed import FED_SIDE, SideFacts, both_sides, fed_service
+from oddspan.report.fed import FED_SIDE, SideFacts, both_sides, fed_service, recall_fed
 from oddspan.report.listings import Listings
 from oddspan.report.losses import Losses
 from oddspan.report.service import Availability, Margins, RoundIntervals
@@ -119,6 +119,7 @@ def gather(results: Results, start: When | None, end: When | None) -> PeriodFact
     sides = [SideFacts(service, losses, present.reason if present else None)]
     if site.fed_seconds:
         lacked, began = Losses(every, results.layout, fed=True), dict[int, str]()
+        recall_fed(results, since_s, site.fed_seconds, every, lacked)
         own = fed_service(results.fullest_fed(start, end), late, site.fed_seconds, lacked, listings, began)
         fed = SideFacts(own, lacked, present.feed_standstill if present else None, FED_SIDE)
         revisions = revisions if rounds.stop else []
@@ -135,19 +136,18 @@ def gather(results: Results, start: When | None, end: When | None) -> PeriodFact
     if service.end_s <= service.start_s:
         raise UserError(_NO_ROUND)
 
-    earlier = results.events(range(stop), open_in=max(0, rounds.start - ACTING_ROUNDS))
+    open_in = 0 if site.fed_seconds else max(0, rounds.start - ACTING_ROUNDS)
+    earlier = results.events(range(stop), open_in=open_in)
     events = [each for each in earlier if until_s is None or acted_s(each, stop) <= until_s]
-    events = [each for each in events if rounds.stop or each.fed or each.action or is_dated(each)]
+    events = [each for each in events if rounds.stop or each.action or is_dated(each)]
     if not is_latest and (site.fed_seconds or any(each.drift for each in every)):
         events += filter(is_dated, results.events(range(stop, whole.stop)))
     last_s = moment(end, time.max).timestamp() if end else inf
     events = [each for each in events if not is_dated(each) or seconds(each.time) <= last_s]
     found = cases(events, rounds, selected, min(side.service.start_s for side in sides))
     now = results.alarms() if found and is_latest else ()
-    later, late_times = (
-        [] if is_latest else [*results.alarms(range(rounds.stop, whole.stop))],
-        {x.time for x in late},
-    )
+    known, late_times = {each.alarm for each in events}, {each.time for each in late}
+    later = [] if is_latest or not late else [each for each in results.alarms() if each.id not in known]
     heard = sides[0].losses.last_heard, sides[-1].losses.last_heard
     return PeriodFacts(
         site=site,

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Iterator
 from dataclasses import replace
+from datetime import UTC, datetime
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -24,6 +25,19 @@ class SideFacts(NamedTuple):
     outage: str | None
     """Why the station saves none of its rounds now."""
     name: str = ""
+
+
+def recall_fed(
+    results: Results, since_s: float | None, round_s: float, revisions: Iterable[Revision], losses: Losses
+) -> None:
+    """As `Losses.recall`, with the fed rounds before a period. Its own are numbered from 0."""
+    slowest = max((pace for each in revisions for *_, pace in each.slow), default=0)
+    if since_s is None or not slowest:
+        return
+    ends = (datetime.fromtimestamp(since_s - back_s, UTC) for back_s in (slowest * round_s, 0.001))
+    earlier = [each for each in results.fullest_fed(*ends) if each.channels]
+    for number, each in enumerate(earlier, -len(earlier)):
+        losses.recall(replace(each, round=number), each.revision)
 
 
 def fed_service(

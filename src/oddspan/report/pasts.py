@@ -62,7 +62,7 @@ def _past(
         ("hourly medians" if hours == 1 else f"medians of {hours:g} h", medians, hour),
         ("every reading", readings, 1),
     )
-    parts = [_part(*each) for each in wanted if each[1]]
+    parts = [_part(*each) for each in wanted if len(each[1]) > 1]
     lacking = [lack for each in histories if each.round == rise.round for lack in each.lacking]
     return Past(histories[0].sensor, rise.time, channel, parts, lacking) if parts or lacking else None
 

@@ -42,7 +42,8 @@ def trend_plot(
         return None
     names = [*latest.sensors.names, *latest.neighbours]
     others = {channel.name for each in revisions for channel in each.channels if channel.fed != latest.fed}
-    if not (samples := [each for each in values(span) if not others or each.channels.keys() - others]):
+    samples = [each for each in values(span) if not others or each.channels.keys() - others]
+    if len({each.time for each in samples}) < 2:
         return None
     # Late readings can give one round any number of times, as those from before the log's first round do.
     samples = sorted(samples, key=lambda each: (each.round, seconds(each.time)))[
