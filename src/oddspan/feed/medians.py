@@ -6,9 +6,10 @@ from typing import Final
 
 import numpy as np
 
-from oddspan.feed.cells import RoundRecords, packed
+from oddspan.feed.cells import RoundRecords
 from oddspan.feed.revision_intervals import Hearing, RevisionIntervals
 from oddspan.feed.spool import FeedSpool
+from oddspan.feed.stored_rounds import packed
 from oddspan.medians.rule import Ints
 from oddspan.protocol.medians import BLOCK_MS
 from oddspan.settings.values import in_range
