@@ -23,9 +23,11 @@ class AwaitedUpdates(Struct, omit_defaults=True):
     """The rounds since one of them was."""
 
     def revise(self, old: Site, new: Site) -> None:
-        sensors, changed = np.arange(old.sensors), np.ones(new.sensors, bool)
-        changed[sensors] = ~old.in_use(sensors)
-        changed[sensors] |= (old.gauging(sensors) != new.gauging(sensors)).any(axis=0)
+        changed = np.ones(new.sensors, bool)
+        for sensors in old.sensors_in_blocks():
+            changed[sensors] = ~old.in_use(sensors) | (old.gauging(sensors) != new.gauging(sensors)).any(
+                axis=0
+            )
         self.waiting, self.waited = common(ranges((), [*self.waiting, *ranges_of(changed)]), new.roster), 0
 
     def take(self, decision: Decision, site: Site) -> set[int]:

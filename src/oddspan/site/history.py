@@ -27,8 +27,6 @@ from oddspan.site.revised import RevisedSite
 
 AT_A_START: Final = "saved by `oddspan up`"
 """The comment of a revision that comes from the folder, before any host has begun to play."""
-_BLOCK: Final = 2**20
-"""Sensors that are counted at a time. A generated site can have 60 million."""
 
 
 class SiteRevision(Struct, frozen=True, array_like=True):
@@ -326,8 +324,7 @@ def _require_sound_k(site: Site, before: Site | None = None) -> None:
 def _crowded(site: Site) -> dict[str, str]:
     """The channels in which one fault would flag every sensor, each with the words for that."""
     counts = np.zeros(len(site.channels), np.int64)
-    for low in range(0, site.sensors, _BLOCK):
-        sensors = np.arange(low, min(low + _BLOCK, site.sensors))
+    for sensors in site.sensors_in_blocks():
         counts += np.bincount(site.channels_of(sensors[site.measures(sensors)]), minlength=len(counts))
     return {
         channel.name: crowding

@@ -7,7 +7,7 @@ process pays only for what it uses.
 
 import hashlib
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from datetime import datetime
@@ -41,6 +41,8 @@ SPARE_HOPS: Final = 6
 """A revision may make a mesh so much deeper than it was timed for. Its hops then get shorter."""
 RETRIED_HOPS: Final = 3
 """Beyond a roomy mesh's depth, timing allows for a path whose hops each count as so many."""
+_BLOCK: Final = 2**16
+"""Sensors that are taken at a time. A generated site can have 60 million."""
 EITHER: Final = "A channel is either fed or on the mesh, as a mesh's round cannot wait for a logger's records"
 
 Action = Literal[
@@ -479,6 +481,11 @@ class Site(ABC):
     def batteries(self, sensors: ArrayLike) -> NDArray[np.float64]:
         """How many of the site's batteries each one's is worth. Its charge wears it that much less."""
         return self.capacities_mah(sensors) / self.battery.capacity_mah
+
+    def sensors_in_blocks(self) -> Iterator[NDArray[np.int64]]:
+        """Every sensor's number, so many at a time that what is worked out for them takes little memory."""
+        for low in range(0, self.sensors, _BLOCK):
+            yield np.arange(low, min(low + _BLOCK, self.sensors))
 
     def gauging(self, sensors: ArrayLike) -> NDArray[np.float64]:
         """A row for each thing that a sensor must be told of. A renamed channel keeps its lane."""
