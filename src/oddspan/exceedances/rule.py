@@ -6,6 +6,8 @@
    between them. It then has that one's *root*. Otherwise its root is its own beginning.
 3. The overruns of a channel's upper limits, or of its lower ones, form one *burst*, as long as each root
    lies within a pause of the last. A burst is served as an exceedance.
+4. A sensor has one root for each limit in a burst. A second begins the next burst, with all roots of its
+   time. So sensors that keep passing a tight limit in turn cannot join every overload into one.
 
 Only roots join, so a member that stays beyond a limit hides no later overload. Overruns are unions of spans
 of time, and roots follow from them and from the times of all readings. So the order in which verdicts
@@ -15,7 +17,9 @@ A set of sensors is an integer with a bit for each, as thousands can pass a limi
 """
 
 import sys
+from collections import defaultdict
 from collections.abc import Iterable, Iterator
+from itertools import groupby
 from typing import Final, NamedTuple, Self
 
 import numpy as np
@@ -52,6 +56,8 @@ class Beginning(NamedTuple):
     revision: int
     pause_ms: int
     channel: str
+    lane: int
+    """It stands for the channel, whatever a revision calls that."""
 
 
 class Overrun(Struct, frozen=True, array_like=True):
@@ -75,9 +81,9 @@ class Overrun(Struct, frozen=True, array_like=True):
         return self.unit, self.limit
 
     @property
-    def side(self) -> tuple[str, str, int]:
+    def side(self) -> tuple[int, str, int]:
         """The overruns of a burst share it."""
-        return self.root.channel, self.unit, sign_of(self.limit)
+        return self.root.lane, self.unit, sign_of(self.limit)
 
     def only(self, sensors: int) -> Self:
         if (kept := self.sensors & sensors) == self.sensors:
@@ -103,9 +109,9 @@ class Overrun(Struct, frozen=True, array_like=True):
 
 
 class Burst(Struct, frozen=True, array_like=True):
-    """An overrun whose root lies up to `until_ms` joins it."""
+    """An overrun whose root lies up to `until_ms` can join it."""
 
-    side: tuple[str, str, int]
+    side: tuple[int, str, int]
     sensors: int
     beginning: Beginning
     last_ms: int
@@ -143,6 +149,7 @@ class Passing(NamedTuple):
     """What one verdict has beyond one limit, with those of their `values` that it has."""
 
     channel: str
+    lane: int
     unit: str
     limit: LimitName
     sensors: int
@@ -184,11 +191,9 @@ class LimitVerdict(NamedTuple):
             return self.pacing.off_rounds * due_ms + due_ms // 2
 
         time_ms, revision, round_ms = self.time_ms, self.revision, max(self.step_ms, self.pacing.round_ms)
-        for channel, unit, limit, sensors, values in self.passings:
-            first, sign = (
-                Beginning(time_ms, self.round, revision, pause_ms(round_ms), channel),
-                sign_of(limit),
-            )
+        for channel, lane, unit, limit, sensors, values in self.passings:
+            first = Beginning(time_ms, self.round, revision, pause_ms(round_ms), channel, lane)
+            sign = sign_of(limit)
             peaks = {
                 each: Furthest(-sign * value, time_ms, each, revision, channel) for each, value in values
             }
@@ -251,13 +256,21 @@ def merged(known: list[Overrun], news: Iterable[Overrun]) -> tuple[list[Overrun]
     return overruns, has_moved
 
 
-def bursts(parts: Iterable[Burst]) -> list[Burst]:
-    """All are of one side."""
-    found: list[Burst] = []
-    for each in sorted(parts, key=lambda each: each.beginning):
-        goes_on = found and each.beginning.time_ms <= found[-1].until_ms
-        found.append(found.pop().joined(each) if goes_on else each)
-    return found
+def bursts(overruns: Iterable[Overrun]) -> Iterator[Burst]:
+    """All are of one side, and come in the order of their roots' times."""
+    last: Burst | None = None
+    passed = defaultdict[LimitName, int](int)
+    for time_ms, group in groupby(overruns, lambda each: each.root.time_ms):
+        own = list(group)
+        if last and (time_ms > last.until_ms or any(each.sensors & passed[each.limit] for each in own)):
+            yield last
+            last = None
+            passed.clear()
+        for each in own:
+            last = last.joined(Burst.of(each)) if last else Burst.of(each)
+            passed[each.limit] |= each.sensors
+    if last:
+        yield last
 
 
 def _runs(overruns: Iterable[Overrun]) -> list[Overrun]:

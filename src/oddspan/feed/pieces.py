@@ -7,7 +7,6 @@
 """
 
 import codecs
-import io
 import re
 import sqlite3
 import time
@@ -32,10 +31,11 @@ from oddspan.feed.held import Held, Stage, listed
 from oddspan.feed.intake import RowIntake, SourcedRecords
 from oddspan.feed.layout import ColumnLayout, Fault, FaultError, Row, is_ruled_out
 from oddspan.feed.meanings import Cell, HabitsOf
-from oddspan.feed.messages import documents, flattened, is_json, records_in, row_of
+from oddspan.feed.messages import RecordRows, documents, flattened, is_json, records_in
 from oddspan.feed.notices import Notices, brief, gist_of
 from oddspan.feed.pins import Pins
 from oddspan.feed.presets import Record
+from oddspan.feed.queues import Queued
 from oddspan.feed.repeated_hour import AutumnHours, Passage
 from oddspan.feed.revision_intervals import RevisionIntervals
 from oddspan.feed.rosters import LiveRoster
@@ -44,20 +44,14 @@ from oddspan.feed.spool import FILE_ROWS, MESSAGE, Layer, Piece
 from oddspan.feed.text import A_STAMP, lines_of
 from oddspan.readings.numerals import NOT_A_NUMBER, is_number
 from oddspan.readings.temperatures import reworded
-from oddspan.readings.text import as_text, shown
+from oddspan.readings.text import decoded, shown
 from oddspan.readings.times import SECOND_US
 from oddspan.settings.schema import JSON_FORMATS, Declaration, as_toml, how_to_add, how_to_set
 
-STEP_BYTES: Final = {Stage.NEW: 1 << 20, Stage.AGAIN: 1 << 16}
 TIDY_S: Final = 600.0
 BEHIND_US: Final = 1800 * SECOND_US
 KNOWN_BY_LINES: Final = 120
 """A long table's logger is known by the sensors of so many lines."""
-_UNREAD: Final = f"""
-SELECT id, read_us, cause, lines, {", ".join(Piece._fields)} FROM pieces WHERE held = ? ORDER BY
-"""
-_ORDERS: Final = {Stage.NEW: "id", Stage.AGAIN: "read_us, id"}
-"""A piece gets a new id whenever it is held."""
 _PLAIN_JSON: Final = Declaration(format="json")
 _OF_JSON: Final = re.compile(r".*\.(nd)?jsonl?\b", re.I)
 _ZONED_FRACTION: Final = re.compile(r"(?<=:\d\d),(?=\d+(Z|[-+]\d\d:?\d\d)\b)")
@@ -72,7 +66,7 @@ _ABORTED: Final = (
     " if it is whole, release it with `oddspan held`"
 )
 _ORPHANED: Final = "this came for [sources.{}], which the site no longer has; declare that again to read it"
-_WAITS: Final = "this time is near the end of summer time, and waits for earlier lines that are read again"
+_WAITS: Final = "this time is near the end of summer time, and waits for earlier lines to be read"
 
 
 @dataclass
@@ -90,6 +84,8 @@ class _Part:
 
     def __post_init__(self) -> None:
         self.columns: list[int] = msgpack.decode(self.piece.columns) if self.piece.columns else []
+        self.former_source = None if self.declared else next(iter(claim_of(self.piece.claim).owners), None)
+        """The one that it is of, if the site no longer declares that."""
 
     def wanted(self) -> Callable[[int], bool]:
         shape, rows = msgpack.decode(self.piece.rows) if self.piece.rows else (None, ())
@@ -111,11 +107,6 @@ class _Part:
             both = Fault(known.cause, columns, known.subjects | fault.subjects)
             self.faults[row] = both if fault.columns else fault
 
-    @cached_property
-    def former_source(self) -> str | None:
-        """The one that it is of, if the site no longer declares that."""
-        return None if self.declared else next(iter(claim_of(self.piece.claim).owners), None)
-
 
 class PieceReader:
     """Under one history. `shares_warmth` says whether the feed lacks a source of temperatures."""
@@ -134,6 +125,8 @@ class PieceReader:
         self._heads = Heads(spool, self._pins, roster)
         self._intake = RowIntake(intervals, roster, notices)
         self._loggers, self._autumn, self._devices = Loggers(spool), AutumnHours(spool), Devices(spool)
+        self._rows: dict[int, tuple[Declaration, RecordRows]] = {}
+        """By the id of their declaration, which cannot be hashed."""
         self._tidy_s = 0.0
 
     @property
@@ -145,24 +138,22 @@ class PieceReader:
         """The columns of the latest tables that are no sensors', and are held alone."""
         return [*{name: None for layout in self._pins.layouts.values() for name in layout.spare_names}]
 
-    def read(self, stage: Stage, now_us: int, is_sure: bool) -> tuple[list[SourcedRecords], bool]:
-        """Some records, and whether more wait. Store them in the same transaction.
+    def read(
+        self, pieces: list[Queued], stage: Stage, overtakes: bool, now_us: int, is_sure: bool
+    ) -> tuple[list[SourcedRecords], bool]:
+        """Their records, and whether they have made held lines readable. Store them in the same transaction.
 
-        Unless this machine's clock `is_sure`, it does not settle when a piece came.
+        `overtakes` says whether earlier lines of their sensors may be unread. Unless this machine's clock
+        `is_sure`, it does not settle when a piece came.
         """
-        by_time, size, keys = defaultdict[tuple[int | None, bool, bool], list[Piece]](list), 0, []
-        unread = self._db.execute(_UNREAD + _ORDERS[stage], (stage,))
-        while size < STEP_BYTES[stage] and (found := unread.fetchone()):
-            key, came_us, cause, lines, *fields = found
-            piece = Piece(*fields)
+        by_time = defaultdict[tuple[int | None, bool, bool], list[Piece]](list)
+        for _, came_us, cause, lines, piece in pieces:
             by_time[came_us, stage == Stage.AGAIN and _WAITS not in cause, piece.released].append(piece)
-            self._held.count(cause, -lines)
-            keys.append((key,))
-            size += len(piece.body) + 1
-        unread.close()
-        self._db.executemany("DELETE FROM pieces WHERE id = ?", keys)
+            if cause:
+                self._held.count(cause, -lines)
+        self._db.executemany("DELETE FROM pieces WHERE id = ?", [(each.key,) for each in pieces])
         deliveries = list[SourcedRecords]()
-        self._overtakes = stage == Stage.NEW and self._held.are_being_read
+        self._overtakes = stage == Stage.NEW and (overtakes or self._held.are_being_read)
         if stage == Stage.AGAIN and self._held.begins_anew():
             self._autumn.begin_anew()
         for (came_us, is_again, _), own in by_time.items():
@@ -177,7 +168,7 @@ class PieceReader:
         if by_time and time.monotonic() >= self._tidy_s:
             self._tidy_s = time.monotonic() + TIDY_S
             self._heads.tidy()
-        return deliveries, size >= STEP_BYTES[stage] or bool(pinned)
+        return deliveries, bool(pinned)
 
     def _together(self, pieces: list[Piece], came_us: int | None) -> list[SourcedRecords]:
         self._places: list[tuple[_Part, int]] = []
@@ -195,7 +186,7 @@ class PieceReader:
             part, row = self._places[line]
             part.add(row, fault)
         for part in parts:
-            if not self._is_ignored(part):
+            if part.faults and not self._is_ignored(part):
                 for piece, cause, count in self._left_of(part):
                     self._held.add(
                         piece, cause, count, came_us, Stage.AGAIN if _WAITS in cause else Stage.HELD
@@ -237,7 +228,7 @@ class PieceReader:
     def _message(self, part: _Part) -> None:
         _require_source(part)
         # A program in C may send its string's end along.
-        text = as_text(io.BytesIO(part.piece.body), self._encoding(part), "replace").read().rstrip("\0\r\n")
+        text = decoded(part.piece.body, self._encoding(part)).rstrip("\0\r\n")
         if not text.strip():
             return
         if (
@@ -264,9 +255,11 @@ class PieceReader:
                 part.add(row, _fault_of(error))
 
     def _record(self, part: _Part, row: int, record: Record) -> None:
-        fields = dict(flattened(record.fields))
+        fields = flattened(record.fields)
         declared = part.declared or self._pins.of_keys(part.piece, fields)
-        header, cells = row_of(record, fields, declared, part.piece.origin)
+        if id(declared) not in self._rows:
+            self._rows[id(declared)] = declared, RecordRows(declared)
+        header, cells = self._rows[id(declared)][1].row_of(record, fields, part.piece.origin)
         if record.device and record.device in (declared.stated.ignore or ()):
             return
         try:
@@ -419,10 +412,7 @@ class PieceReader:
         """Nothing is held of a topic or a file whose name is in `ignore`."""
         site = self._roster.site.settings.readings
         names = {*(site.ignore or ()), *((part.declared.stated.ignore or ()) if part.declared else ())}
-        return not (
-            part.faults
-            and names.isdisjoint({PurePath(part.piece.origin).name} - self._roster.index.numbers.keys())
-        )
+        return not names.isdisjoint({PurePath(part.piece.origin).name} - self._roster.index.numbers.keys())
 
     def _worded(self, part: _Part, cause: str, row: int | None = None) -> str:
         cause = _OF_AN_IMPORT.sub("", brief(cause))

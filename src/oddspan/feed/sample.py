@@ -20,6 +20,7 @@ from oddspan.feed.notices import Notices
 from oddspan.feed.pieces import PieceReader
 from oddspan.feed.presets import PRESETS, Record
 from oddspan.feed.propose import Proposer, may_be_a_value, may_report_trouble
+from oddspan.feed.queues import new_portions
 from oddspan.feed.revision_intervals import RevisionIntervals
 from oddspan.feed.rosters import LiveRoster
 from oddspan.feed.sources import FeedOptions, Wiring, layer_of
@@ -88,7 +89,7 @@ class SourceSample:
         if not (sound := [each for each in records if isinstance(each, Record) and not each.fault]):
             first = records[0] if records else Record({}, fault="it has no record")
             raise first if isinstance(first, UserError) else UserError(first.fault)
-        cells = {key: cell for each in sound[::-1] for key, cell in flattened(each.fields)}
+        cells = {key: cell for each in sound[::-1] for key, cell in flattened(each.fields).items()}
         own = PRESETS[form.format].filled(form) if form.format in PRESETS else form
         keys = self._roles(cells, own)
         names = {key: name for name, key in keys.items()}
@@ -161,7 +162,8 @@ class SourceSample:
             spool.add(
                 Piece(self._layer, self._origin, stream, 1, body, claim=SourceClaim((declared.name,)).text)
             )
-            taken, _ = reader.read(Stage.NEW, round(now_s * SECOND_US), True)
+            (portion,) = new_portions(spool.db)
+            taken, _ = reader.read(portion.pieces, Stage.NEW, False, round(now_s * SECOND_US), True)
             records = [
                 (time_us, each.layer, self._site.names[sensor], value)
                 for each in taken
