@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from harness.mesh.trunks import SENSORS, cut, installed, long_strip, no_new_schedule
+from harness.patches import booted
 from harness.scenes import event, played, power, unreached
 from harness.sites import random_readings, random_site, write_site
 from oddspan.mesh.collect.child import Child
@@ -164,3 +165,27 @@ def test_two_orphans_that_propose_the_same_slots_are_not_confirmed_by_one_frame(
     with patch.object(Seats, "_propose", lambda *_: Family(pause.start, 1, 3)), no_new_schedule():
         decisions = played(site, *power(site, [dead], 3, 0, "off")).decisions
     assert [unreached(each) for each in decisions[4:]] == [{dead}] * 26
+
+
+def test_a_child_that_has_missed_its_large_familys_confirmation_tries_again_in_the_same_sweep(tmp_path, sent):
+    """A second sweep would cost each of its ancestors another frame."""
+    links = [(9, 0), (0, 1), *((1, child) for child in range(2, 9))]
+    site = write_site(tmp_path, random_readings(9, 8), links, loss=0)
+    with booted() as sensors, no_new_schedule():
+        played(site)
+        lifted_s = (sensors[2].held.route.seat.family.confirmation(0) + 1.5) / 100
+        sent.clear()
+        played(site, event(site, 5, 0, "link_loss", 1, 2, 1), event(site, 5, lifted_s, "link_loss", 1, 2, 0))
+    assert [sender for sender, _, to in sent[5] if sender < 3 and to != BROADCAST] == [2, 2, 1, 0]
+
+
+@pytest.mark.parametrize(("missed", "broadcasts"), [((8, 10), False), ((8, 9, 10), True)])
+def test_a_small_family_gets_broadcasts_for_lasting_doubts_and_not_for_chance(
+    tmp_path, sent, missed, broadcasts
+):
+    site = chain(tmp_path, 12)
+    end_s = Timetable.of(site.round_slots, site.extent).late_sweep / 100
+    losses = [(number, second, loss) for number in missed for second, loss in ((0, 1), (end_s, 0))]
+    with no_new_schedule():
+        played(site, *(event(site, number, at, "one_way_loss", 1, 2, loss) for number, at, loss in losses))
+    assert any(sender == 1 and to == BROADCAST for sender, _, to in sent[11]) == broadcasts

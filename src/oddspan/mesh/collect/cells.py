@@ -5,7 +5,8 @@
 2. A parent that lacks nobody need not say so. Its children overhear its own frame, the *echo*.
 3. A fade outlasts those tries, so the cells are played again in a second *sweep*. That costs no idle
    listening: a parent knows whom it lacks, and its frame says *more* while it awaits them.
-4. A child that has heard nothing asks in the second sweep, before it sends a copy by another way.
+4. A child that has heard nothing asks in the second sweep, before it sends a copy by another way. If it has
+   surely missed a confirmation, or has lately been lacked, it first listens for the next.
 5. A first try keeps its frequency until it fails in two rounds running, and then takes that of its retry.
    Both ends see the failures, so they need not talk of it. If they ever differ, the next first tries fail,
    and they agree again.
@@ -26,6 +27,8 @@ RETRIES: Final = 2
 """In each of two sweeps, but for a storm. Where links fade there is one fewer, as it would be in vain."""
 ABSENT_ROUNDS: Final = 3
 """A child that has been lacking for so many gets one retry, and no second sweep."""
+LARGE_CELLS: Final = 6
+"""A family of this size gets a confirmation besides the echo. That is cheaper than its children's doubts."""
 _USUAL_LOSS: Final = 0.2
 _LOSS_MEMORY: Final = 0.8
 

@@ -7,7 +7,15 @@ from typing import Final
 from oddspan.mesh.collect import cell_frames
 from oddspan.mesh.collect.cargo import Cargo
 from oddspan.mesh.collect.cell_frames import ALL_CONFIRMED, LACKING, MORE, Confirmation, is_upward
-from oddspan.mesh.collect.cells import ABSENT_ROUNDS, RETRIES, excess_losses, first_try, question, united
+from oddspan.mesh.collect.cells import (
+    ABSENT_ROUNDS,
+    LARGE_CELLS,
+    RETRIES,
+    excess_losses,
+    first_try,
+    question,
+    united,
+)
 from oddspan.mesh.collect.values import Values
 from oddspan.mesh.mac.hopping import draw, retry_frequency
 from oddspan.mesh.mac.link import Link
@@ -193,6 +201,7 @@ class Child:
                 is_sent, self.is_lacked = True, False
             # Silence after a first try most likely means that the echo will confirm it.
             stays = self.is_stormy or ((is_last or self._failed) and attempt < RETRIES)
+            stays |= not attempt and (family.cells >= LARGE_CELLS or self._losses > 0)
             stays &= attempt + 1 < family.tries and self.silent_rounds <= ABSENT_ROUNDS * (not quiet)
             cells = [end << 4 | retry_frequency(parent, link.base + shift + family.confirmation(0), attempt)]
             if not (stays or shift or quiet) and end < self._echo >> 4 < link.timetable.late_sweep:

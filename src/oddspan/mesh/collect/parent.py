@@ -8,19 +8,26 @@ from oddspan.errors import DecodeError
 from oddspan.mesh.collect import cell_frames
 from oddspan.mesh.collect.cargo import Cargo
 from oddspan.mesh.collect.cell_frames import ALL_CONFIRMED, LACKING, MORE, Confirmation
-from oddspan.mesh.collect.cells import ABSENT_ROUNDS, RETRIES, excess_losses, first_try, question, united
+from oddspan.mesh.collect.cells import (
+    ABSENT_ROUNDS,
+    LARGE_CELLS,
+    RETRIES,
+    excess_losses,
+    first_try,
+    question,
+    united,
+)
 from oddspan.mesh.collect.values import Values
 from oddspan.mesh.mac.hopping import retry_frequency
 from oddspan.mesh.mac.link import Link
 from oddspan.mesh.routes import Family, Route, ScheduleNotice
 from oddspan.protocol.radio import BROADCAST, LISTEN, SEND, Frame, Steps
 
-LARGE_CELLS: Final = 6
-"""A family of this size gets a confirmation besides the echo. That is cheaper than its children's doubts."""
-_MOST_DOUBTS: Final = 1.2
+_MOST_DOUBTS: Final = 2.5
 _DOUBT_MEMORY: Final = 0.93
 _COPY_DOUBTS: Final = 2
-"""So does a smaller one after so many recent questions. A copy counts as several."""
+"""A family that is not large gets a confirmation besides the echo after so many recent questions. A copy
+counts as several. With fewer, chance alone keeps many families so, for more than the questions cost."""
 _STORMY_LOSSES: Final = 1.3
 """Of a family's first tries. With fewer, storms would cost fewer readings, and calm days more bytes."""
 _STORMY_CONFIRMATIONS: Final = 3
