@@ -1,8 +1,9 @@
 """Watching the firmware, and switching its rules off."""
 
 import inspect
+import sys
 import textwrap
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from unittest.mock import patch
 
 from oddspan.mesh.install import Kit
@@ -21,6 +22,18 @@ def rewritten(function, old, new):
         yield
     finally:
         function.__code__ = code
+
+
+@contextmanager
+def overridden(kind, **methods):
+    """New objects of a compiled class have these methods. Such a class cannot be patched."""
+    name, modules = kind.__name__, [each for path, each in sys.modules.items() if path.startswith("oddspan.")]
+    subclass = type(name, (kind,), {"__slots__": (), **methods})
+    with ExitStack() as stack:
+        for module in modules:
+            if vars(module).get(name) is kind:
+                stack.enter_context(patch.object(module, name, subclass))
+        yield
 
 
 @contextmanager

@@ -4,9 +4,11 @@ python -m benchmarks.alternatives.cell_rules RULE SITE [the ledger's options]
 """
 
 import sys
+from contextlib import ExitStack
 from unittest.mock import patch
 
 from benchmarks.ledger.__main__ import Ledger, options_of
+from harness.patches import overridden
 from oddspan.mesh import timetable
 from oddspan.mesh.collect import parent, seats
 from oddspan.mesh.collect.child import Child
@@ -39,8 +41,10 @@ def hopping():
         slots = range(family.start, family.confirmation(0))
         roll.first_tries = [parent.first_try(link, link.node, slot, link.round) for slot in slots]
 
-    patch.object(Child, "open", opening).start()
-    return patch.object(parent._Roll, "note_first_tries", noting)
+    stack = ExitStack()
+    stack.enter_context(overridden(Child, open=opening))
+    stack.enter_context(overridden(parent._Roll, note_first_tries=noting))
+    return stack
 
 
 WITHOUT = {"echo": always_confirming, "sweep": one_sweep, "adoption": no_adoption, "frequency": hopping}

@@ -8,7 +8,7 @@ from unittest.mock import patch
 
 from harness.log.planted import SkipsASync, VotesBeforeCatchingUp
 from harness.log.stations import Stations
-from harness.patches import rewritten
+from harness.patches import overridden, rewritten
 from harness.soak import simulation
 from oddspan.log import node as log_node
 from oddspan.mesh.collect import reports
@@ -83,7 +83,7 @@ def silence_means_unchanged():
             held[parent] = dict(cargo.values)
         return outcome
 
-    return patch.object(Parent, "sweep", filling_in)
+    return overridden(Parent, sweep=filling_in)
 
 
 def always_certain():

@@ -107,7 +107,8 @@ class Meters:
 
     def spent_uc(self, row: int, radio_charge: int) -> int:
         """From the present battery, with `radio_charge` in the open round, and all of that round's sleep."""
-        return max(0, int(self.radio[row] + radio_charge + self.rest[row] - self.earlier[row]) // PER_UC)
+        spent: int = self.radio.item(row) + radio_charge + self.rest.item(row) - self.earlier.item(row)
+        return max(0, spent // PER_UC)
 
     def empty(self) -> NDArray[np.bool_]:
         return self.radio + self.rest - self.earlier >= self._battery

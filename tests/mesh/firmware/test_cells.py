@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from harness.mesh.trunks import SENSORS, cut, installed, long_strip, no_new_schedule
-from harness.patches import booted
+from harness.patches import booted, overridden
 from harness.scenes import event, played, power, unreached
 from harness.sites import random_readings, random_site, write_site
 from oddspan.mesh.collect.child import Child
@@ -38,8 +38,8 @@ def sent():
         return watched
 
     with (
-        patch.object(Child, "report", watching(Child.report)),
-        patch.object(Parent, "sweep", watching(Parent.sweep)),
+        overridden(Child, report=watching(Child.report)),
+        overridden(Parent, sweep=watching(Parent.sweep)),
     ):
         yield frames
 
@@ -123,7 +123,7 @@ def test_whatever_is_lost_a_parent_holds_each_value_that_a_child_takes_for_confi
         counts.update(late=len(gone) * bool(shift), adopted=len(gone) * (child._to != BROADCAST))
         return receipt
 
-    with patch.object(Parent, "_take", taking), patch.object(Child, "report", reporting), no_new_schedule():
+    with overridden(Parent, _take=taking), overridden(Child, report=reporting), no_new_schedule():
         played(site, *random_faults(site, np.random.default_rng(seed)), seed=seed)
     assert min(counts["late"], counts["adopted"]) > 20
 

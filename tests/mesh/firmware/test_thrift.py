@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from harness.known import known_issue, symptom
+from harness.patches import overridden
 from harness.scenes import event, played, power, schedule_of, unreached
 from harness.sites import random_site
 from oddspan.mesh import sensor
@@ -165,7 +166,7 @@ def test_the_gateway_learns_that_a_link_of_its_own_has_died_though_no_seat_uses_
 
     neighbour = next(node for node in graph.neighbours(graph.root) if not routes[node].role)
     cut = event(site, 42, 0, "link_loss", neighbour, site.sensors, 1.0)
-    with patch.object(sensor, "_DEAF_ROUNDS", 10), patch.object(Child, "tells_trouble", lambda *_: False):
+    with patch.object(sensor, "_DEAF_ROUNDS", 10), overridden(Child, tells_trouble=lambda *_: False):
         _, seen = watched(site, tries, cut, rounds=58)
     assert seen[50] < 2 and seen[-1] > 5
 

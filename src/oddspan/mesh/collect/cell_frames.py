@@ -55,7 +55,7 @@ def encode(held: Values, notes: Notes, known: Values | None, sender: int, kinds:
             return bytes((frames.CHANGES | width,)) + word.to_bytes((width * len(codes) + 7) // 8)
     out = Writer()
     if known:
-        out.rising(place for place, key in enumerate(known) if key not in held)
+        out.rising([place for place, key in enumerate(known) if key not in held])
         out.rice([zigzag(held[key] - before) for key, before in known.items() if key in held])
         held = {key: value for key, value in held.items() if key not in known}
     write_cargo(out, Cargo(held, notes, []), sender, kinds, 0)
@@ -96,7 +96,7 @@ def fit(load: Cargo, known: Values | None, cells: int, sender: int, kinds: int) 
     if cells == 1:
         return [body]
     count, head = -(-len(body) // size), frames.VALUES | _PIECE | _SINCE_LAST * bool(known)
-    heads = (bytes((head, cells - 1, index << 4 | count - 1)) for index in range(count))
+    heads = [bytes((head, cells - 1, index << 4 | count - 1)) for index in range(count)]
     return [each + body[index * size :][:size] for index, each in enumerate(heads)]
 
 
