@@ -13,6 +13,8 @@ journal/rates-over-seeds.md has the measured rates, and the rule that makes a bo
 
 import functools
 import inspect
+import tempfile
+from pathlib import Path
 
 from harness.known import Symptom, symptom
 
@@ -27,31 +29,36 @@ class usually(symptom):
     failure = Miss
 
 
-def rated(names, plays, *, misses=0, symptoms=None, further=()):
+def rated(names, plays, *, misses=0, retrials=(), symptoms=None, further=()):
     """Like `parametrize`, but makes one test of all plays. Only so many may fail a `usually` block.
+
+    Where the plays are unlike cases, one that misses must also not miss on every seed of `retrials`.
 
     Under `known_issue`, the test has its symptom if any play has it, and fails outright if more than
     `symptoms` have it or miss. If none has it, the `further` plays are searched, so that only a cure passes.
     """
-    names, plays = [names] if isinstance(names, str) else names, list(plays)
+    names = [names] if isinstance(names, str) else names
+    plays, further = (
+        [dict(zip(names, play if len(names) > 1 else [play], strict=True)) for play in each]
+        for each in (plays, further)
+    )
 
     def decorate(test):
         @functools.wraps(test)
         def together(**fixtures):
-            def failures(chosen, label):
-                for place, play in enumerate(chosen):
-                    own = dict(zip(names, play if len(names) > 1 else [play], strict=True))
-                    if failure := _failure(test, fixtures, own, f"{label}{place}"):
-                        yield failure
-
-            failed = list(failures(plays, "play"))
-            missed = [each for each in failed if isinstance(each, Miss)]
-            assert len(missed) <= misses, _listed(missed, plays)
-            assert symptoms is None or len(failed) <= symptoms, _listed(failed, plays)
+            failure = functools.partial(_failure, test, fixtures)
+            outcomes = list(map(failure, plays))
+            failed = list(filter(None, outcomes))
+            missed = [play for play, each in zip(plays, outcomes, strict=True) if isinstance(each, Miss)]
+            told = "\n".join([f"{len(failed)} of {len(plays)} plays failed:", *map(str, failed)])
+            assert len(missed) <= misses, told
+            assert symptoms is None or len(failed) <= symptoms, told
+            for play in missed if retrials else ():
+                assert not all(failure(play | {"seed": seed}) for seed in retrials), f"{play} always misses"
             if len(failed) > len(missed) or ((symptoms or further) and failed):
-                raise Symptom(_listed(failed, plays))
-            for failure in failures(further, "further"):
-                raise Symptom(str(failure))
+                raise Symptom(told)
+            for found in filter(None, map(failure, further)):
+                raise Symptom(str(found))
 
         signature = inspect.signature(test)
         kept = [each for each in signature.parameters.values() if each.name not in names]
@@ -61,19 +68,14 @@ def rated(names, plays, *, misses=0, symptoms=None, further=()):
     return decorate
 
 
-def _failure(test, fixtures, own, folder):
+def _failure(test, fixtures, play):
     if "tmp_path" in fixtures:
-        fixtures = fixtures | {"tmp_path": fixtures["tmp_path"] / folder}
-        fixtures["tmp_path"].mkdir()
+        fixtures = fixtures | {"tmp_path": Path(tempfile.mkdtemp(dir=fixtures["tmp_path"]))}
     try:
-        test(**fixtures, **own)
+        test(**fixtures, **play)
     except (Miss, Symptom) as failure:
-        return type(failure)(f"{own}: {failure}")  # A new one, as its traceback holds the whole mesh.
+        return type(failure)(f"{play}: {failure}")  # A new one, as its traceback holds the whole mesh.
     except Exception as error:
-        error.add_note(f"in the play with {own}")
+        error.add_note(f"in the play with {play}")
         raise
     return None
-
-
-def _listed(failures, plays):
-    return "\n".join([f"{len(failures)} of {len(plays)} plays failed:", *map(str, failures)])

@@ -28,6 +28,7 @@ def scenario(wrong=(), missing=(), showing=(), **bounds):
 
 def test_every_seed_is_played_and_so_many_may_miss():
     assert scenario(missing=[0, 2], misses=2) == [0, 1, 2, 3]
+    assert scenario(missing=[0, 4], misses=1, retrials=[4, 5, 6]) == [0, 1, 2, 3, 4, 5]
 
 
 @pytest.mark.parametrize(
@@ -39,6 +40,7 @@ def test_every_seed_is_played_and_so_many_may_miss():
         {"missing": [0], "showing": [1, 2], "misses": 1, "symptoms": 2},
         {"wrong": [3], "showing": [0], "misses": 4},
         {"wrong": [5], "further": [4, 5]},
+        {"missing": [0, 4, 5], "misses": 1, "retrials": [4, 5]},
     ],
     ids=str,
 )

@@ -29,7 +29,7 @@ class Scenario:
     def __init__(self, seed, **fixed):
         """`fixed` overrules what the seed draws."""
         rng = random.Random(f"scenario {seed}")
-        self.seed = seed
+        self.seed = self.radio_seed = seed
         self.shape = rng.choice(["strip"] * 4 + ["disc"] * 3 + ["chain"] * 2 + ["star"])
         self.sensors = rng.randint(2, 20) if rng.random() < 0.1 else rng.randint(40, 150)
         self.gateways = min(self.sensors, rng.choice([1, 1, 2, 2, 3]))

@@ -77,7 +77,7 @@ class World:
             site="",
             stations=tuple(Station(name, f"{name}:1") for name in scenario.stations),
             hosts=Hosts(tuple(f"{name}:1" for name in self.shelves), cut_across=scenario.seed % 3 == 0),
-            seed=scenario.seed,
+            seed=scenario.radio_seed,
             protocol=scenario.protocol,
             speed=scenario.speed,
         )

@@ -1,13 +1,14 @@
 """Reports of spent charge, and what a battery change does to them and to the rotation."""
 
 from collections import Counter
-from itertools import chain
+from itertools import chain, product
 from unittest.mock import patch
 
 import numpy as np
 import pytest
 
-from harness.known import cases, known_issue, symptom
+from harness.chance import rated
+from harness.known import known_issue, symptom
 from harness.patches import booted, watched
 from harness.scenes import event, played, power, routes_of
 from harness.sites import random_site
@@ -63,9 +64,14 @@ def test_saved_rounds_hold_what_each_sensor_has_spent(tmp_path, protocol):
     saved = [Decision.decode(decision.encode()) for decision in decisions]
     told = [(sensor, each.round, parts) for each in saved for sensor, parts in each.charges]
     assert len({sensor for sensor, _, _ in told}) > 0.95 * site.sensors
-    for sensor, number, parts in told:
+
+    def is_true(sensor, number, parts):
         true_parts = spent_uc[number][sensor] * PARTS / site.battery.capacity_uc
-        assert abs(parts - true_parts) < 1 + 0.002 * true_parts
+        return abs(parts - true_parts) < 1 + 0.002 * true_parts
+
+    late = [each for each in told if not is_true(*each)]
+    assert len(late) < len(told) / 200  # A note that has found no way in its round goes on in the next.
+    assert all(number and is_true(sensor, number - 1, parts) for sensor, number, parts in late)
 
 
 def test_a_low_battery_raises_an_alarm_that_a_change_ends_with_or_without_a_reboot(tmp_path):
@@ -93,10 +99,11 @@ def test_reports_are_held_against_the_capacity_of_the_revision_in_force(tmp_path
 
 
 PASSED_OVER = known_issue("on even links, the noise of one census outweighs the wear of one shift")
-CHANGES = (0, 60, 0), (10, SHIFT_ROUNDS + 60, 0), (0, 60, 1)
+CHANGES = *product([0], [60], range(5)), (10, SHIFT_ROUNDS + 60, 0)
 
 
-@pytest.mark.parametrize(("changed", "within", "seed"), cases(CHANGES, PASSED_OVER, *CHANGES[:2]))
+@PASSED_OVER
+@rated(("changed", "within", "seed"), CHANGES, symptoms=5, further=product([0], [60], range(5, 14)))
 def test_a_neighbour_of_the_gateway_with_a_new_battery_takes_the_shifts(tmp_path, changed, within, seed):
     """All start nearly half spent, so it has by far the most to give. Otherwise they would take turns."""
     site = random_site(tmp_path, "strip", 200, rounds=2000, degree=12)

@@ -6,7 +6,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from harness.known import cases, known_issue, symptom
+from harness.chance import rated, usually
+from harness.known import known_issue, symptom
 from harness.mesh.radio_cost import THREE_YEARS_UC, bridge, coverage, share_of_raw
 from harness.mesh.revisions import revised, touched
 from harness.scenes import played, power, routes_of, unreached, wrong_survey
@@ -67,22 +68,28 @@ WRONG_SURVEY = known_issue(
 )
 
 
-@pytest.mark.parametrize("seed", cases(range(2), WRONG_SURVEY, 1))
+@WRONG_SURVEY
+@rated("seed", range(2), misses=1, further=range(2, 5))
 def test_no_round_after_the_first_lacks_one_sensor_in_a_hundred_on_a_wrong_survey(tmp_path, seed):
     site = bridge(tmp_path, 6000, 22)
     decisions = played(site, *wrong_survey(site, seed), rounds=4).decisions
+    most = max(len(unreached(each)) for each in decisions[1:])
+    with usually():
+        assert most <= site.sensors // 4
     with symptom():
-        assert max(len(unreached(each)) for each in decisions[1:]) <= site.sensors // 100
+        assert most <= site.sensors // 100
 
 
 @WRONG_SURVEY
-def test_relays_that_die_on_a_wrong_survey_cost_only_their_own_readings(tmp_path):
+@rated("seed", [0], further=range(1, 4))
+def test_relays_that_die_on_a_wrong_survey_cost_only_their_own_readings(tmp_path, seed):
     site = bridge(tmp_path, 2000, 22)
     relays, events = sorted(routes_of(site)[site.sensors].children)[:6], wrong_survey(site)
     for place, relay in enumerate(relays):
         events += power(site, [relay], 8 + 2 * place, 1, "off")
+    decisions = played(site, *events, rounds=16, seed=seed).decisions[8:]
     with symptom():
-        assert all(unreached(each) <= {*relays} for each in played(site, *events, rounds=16).decisions[8:])
+        assert sum(len(unreached(each) - {*relays}) for each in decisions) == 0
 
 
 def test_fades_that_a_revision_brings_soon_cost_little_coverage(tmp_path):

@@ -2,7 +2,6 @@
 
 import random
 from contextlib import suppress
-from itertools import product
 
 import numpy as np
 import pytest
@@ -118,18 +117,20 @@ def test_a_reboot_costs_under_10_000_uc_until_its_first_reading_and_every_sensor
 COLLISIONS = known_issue("among many reboots, invites collide or run out")
 
 
-@pytest.mark.parametrize(
-    ("share", "seed"),
-    [(0.6, 0), *cases(product([0.75], range(6)), COLLISIONS, *product([0.75], [0, 1, 2, 4]))],
-)
-def test_a_rebooted_sensor_is_usually_covered_in_its_first_whole_round(tmp_path, share, seed):
-    """The lower share guards against worse while the promised one fails."""
+@COLLISIONS
+def test_a_rebooted_sensor_is_usually_covered_in_its_first_whole_round(tmp_path):
     site, _, reboots = scattered_reboots(tmp_path, 38)
-    decisions = played(site, *(each for pair in reboots for each in pair), seed=seed).decisions
-    covered = [on.a not in unreached(decisions[on.slot // site.round_slots + 1]) for _, on in reboots]
-    assert np.mean(covered) > 0.6
+
+    def covered(seed):
+        decisions = played(site, *(each for pair in reboots for each in pair), seed=seed).decisions
+        return np.mean(
+            [on.a not in unreached(decisions[on.slot // site.round_slots + 1]) for _, on in reboots]
+        )
+
+    shares = list(map(covered, range(6)))
+    assert min(shares) > 0.6 and np.mean(shares) > 0.68
     with symptom():
-        assert np.mean(covered) > share
+        assert min(shares) > 0.75
 
 
 @pytest.mark.parametrize("seconds", [20, 70])

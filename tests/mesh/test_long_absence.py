@@ -1,9 +1,11 @@
 """Nodes that return after their parents have stopped calling, or at an awkward time."""
 
-import numpy as np
-import pytest
+from itertools import product
 
-from harness.known import cases, known_issue, symptom
+import numpy as np
+
+from harness.chance import rated
+from harness.known import known_issue, symptom
 from harness.scenes import event, played, power, routes_of, unreached
 from harness.sites import random_site, write_site
 
@@ -27,8 +29,9 @@ def test_sensors_that_have_searched_blindly_for_forty_rounds_are_back_within_thi
 BY_LOT = known_issue("its one neighbour is only one of those asked for beacons, and it scans only at times")
 
 
-@pytest.mark.parametrize("place", cases(range(4), BY_LOT, 0))
-def test_a_rebooted_sensor_with_one_working_link_is_back_within_a_hundred_rounds(tmp_path, place):
+@BY_LOT
+@rated(("place", "seed"), product(range(4), range(4)), symptoms=7, further=product(range(4), range(4, 7)))
+def test_a_rebooted_sensor_with_one_working_link_is_back_within_a_hundred_rounds(tmp_path, place, seed):
     site = random_site(tmp_path, "disc", 40, rounds=110, seed=place, degree=10)
     tree = routes_of(site)
     leaf = next(node for node in range(40) if not tree[node].children and tree[node].parent < 40)
@@ -37,7 +40,7 @@ def test_a_rebooted_sensor_with_one_working_link_is_back_within_a_hundred_rounds
     dead = peers - {sorted(peers - {tree[leaf].parent, 40})[place]}
     events = [event(site, 4, 0, "link_loss", leaf, peer, 1.0) for peer in sorted(dead)]
     events += power(site, [leaf], 4, 1, "off") + power(site, [leaf], 9, 1, "on")
-    last = played(site, *events).decisions[-1]
+    last = played(site, *events, seed=seed).decisions[-1]
     assert unreached(last) <= {leaf}
     with symptom():
         assert last.status == "complete"

@@ -2,9 +2,10 @@
 
 import pytest
 
+from harness.chance import rated
 from harness.known import known_issue, symptom
 from harness.mesh.revisions import grid
-from harness.scenes import event
+from harness.scenes import event, unreached
 from harness.sites import edit_site
 from oddspan.sim.local import play
 from oddspan.site.load import load_site
@@ -23,7 +24,8 @@ def test_two_revisions_lose_no_sensor_at_the_far_end_of_a_deep_mesh(tmp_path):
 
 
 @known_issue("its children are left to the fallback until the next schedule")
-def test_a_retired_parent_costs_its_children_no_reading_in_a_deep_mesh(tmp_path):
+@rated("seed", [0], further=range(1, 10))
+def test_a_retired_parent_costs_its_children_no_reading_in_a_deep_mesh(tmp_path, seed):
     grid(tmp_path, [(n // 2 * 10, n % 2 * 10, 0) for n in range(300)], 80, (-8, 5, 0))
     gone = {"S69", "S111", "S200", "S269", "S291"}
     edit_site(
@@ -31,10 +33,10 @@ def test_a_retired_parent_costs_its_children_no_reading_in_a_deep_mesh(tmp_path)
         tmp_path / "revisions/52",
         sensors=lambda rows: [row for row in rows if row["sensor"] not in gone],
     )
-    decisions = play(load_site(tmp_path), rounds=58).decisions
+    decisions = play(load_site(tmp_path), rounds=58, seed=seed).decisions
     assert not decisions[51].unreached
     with symptom():
-        assert not any(each.unreached for each in decisions[52:])
+        assert sum(len(unreached(each)) for each in decisions[52:]) == 0
 
 
 def test_long_letters_reach_the_far_end_of_a_deep_mesh(tmp_path):

@@ -5,6 +5,7 @@ from unittest.mock import patch
 import numpy as np
 import pytest
 
+from harness.chance import rated
 from harness.known import known_issue, symptom
 from harness.scenes import played, power, schedule_of, unreached
 from harness.sites import random_readings, write_site
@@ -26,9 +27,9 @@ def in_a_file(folder, each, gateways, rounds, **more):
     return write_site(folder, readings, links, gateways=gateways, loss=0.05, channels=channels, **more)
 
 
-def with_one_gateway_left(site):
+def with_one_gateway_left(site, seed=0):
     dead = range(site.sensors + 1, site.sensors + site.gateways)
-    return played(site, *power(site, dead, 5, 0.5, "off")).decisions
+    return played(site, *power(site, dead, 5, 0.5, "off"), seed=seed).decisions
 
 
 def in_a_girder(folder, gauges, hubs, rounds):
@@ -66,8 +67,9 @@ def test_one_gateway_serves_the_small_meshes_of_five_dead_ones(tmp_path):
 
 
 @known_issue("a node so far down awaits its call during the beacons, so it cannot wake the next")
-def test_a_deputy_wakes_a_sensor_that_rests_120_hops_away(tmp_path):
-    last = with_one_gateway_left(in_a_file(tmp_path, 40, 4, 36))[-1]
+@rated("seed", [0], further=range(1, 8))
+def test_a_deputy_wakes_a_sensor_that_rests_120_hops_away(tmp_path, seed):
+    last = with_one_gateway_left(in_a_file(tmp_path, 40, 4, 36), seed)[-1]
     assert last.covered > 120
     with symptom():
         assert last.status == "complete"

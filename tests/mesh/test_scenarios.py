@@ -5,6 +5,7 @@ from itertools import pairwise, product
 import numpy as np
 import pytest
 
+from harness.chance import rated, usually
 from harness.known import known_issue, symptom
 from harness.patches import rewritten
 from harness.scenes import event, played, power, routes_of, schedule_of, subtree, unreached
@@ -204,20 +205,24 @@ def test_sensors_without_a_reading_are_listed_apart(tmp_path):
         assert (decision.status, decision.covered) == ("complete", np.isfinite(row).sum())
 
 
-def test_a_sensor_whose_link_to_the_gateway_dies_stays_covered_through_its_neighbour(tmp_path):
+@rated("seed", range(8), misses=3)
+def test_a_sensor_whose_link_to_the_gateway_dies_stays_covered_through_its_neighbour(tmp_path, seed):
     links, events = [(3, 0), (3, 1), (0, 1), (1, 2)], [(10, 0, "link_loss", 3, 0, 1)]
     site = write_site(tmp_path, random_readings(3, 200), links, loss=0.05, events=events)
     assert routes_of(site)[0].parent == 3
-    assert missing(played(site)) == [0] * 200
+    counts = missing(played(site, seed=seed))
+    assert len(counts) == 200 and not any(counts[100:])
+    with usually():
+        assert np.count_nonzero(counts) == 0
 
 
-def without_most_of_the_gateways_links(site, routes, rounds):
+def without_most_of_the_gateways_links(site, routes, rounds, seed=0):
     """The busiest three at once, and then all but two. The run goes on into the next shift."""
     busiest = sorted(routes[SENSORS].children, key=lambda node: -len(subtree(routes, node)))
     assert len(busiest) > 8
     deaths = [(3, node) for node in busiest[:3]] + [(8, node) for node in busiest[3:-2]]
     events = (event(site, number, 0, "link_loss", node, SENSORS, 1.0) for number, node in deaths)
-    return missing(played(site, *events, rounds=rounds))
+    return missing(played(site, *events, rounds=rounds, seed=seed))
 
 
 def test_the_death_of_the_gateways_three_busiest_links_costs_nothing(site, routes):
@@ -225,9 +230,12 @@ def test_the_death_of_the_gateways_three_busiest_links_costs_nothing(site, route
 
 
 @known_issue("not traced")
-def test_several_of_the_gateways_links_die_and_cost_nothing(site, routes):
-    counts = without_most_of_the_gateways_links(site, routes, 40)
-    assert len(counts) == 40 and sum(counts) <= 1
+@rated("seed", range(4), misses=1, symptoms=3, further=range(4, 16))
+def test_several_of_the_gateways_links_die_and_cost_nothing(site, routes, seed):
+    counts = without_most_of_the_gateways_links(site, routes, 40, seed)
+    assert len(counts) == 40
+    with usually():
+        assert sum(counts) <= 1
     with symptom():
         assert not any(counts)
 

@@ -2,6 +2,7 @@
 
 import pytest
 
+from harness.chance import rated
 from harness.known import known_issue, symptom
 from harness.log.stations import BrokenPromise
 from harness.soak.simulation import simulate
@@ -19,12 +20,14 @@ def test_rounds_are_right_among_dead_gateways_and_end_whole(seed):
 
 
 @known_issue("not traced; one adopted mesh stays unheard")
-def test_the_last_of_five_gateways_serves_a_whole_ring_after_other_faults():
+@rated("seed", [22], further=[23, 24])
+def test_the_last_of_five_gateways_serves_a_whole_ring_after_other_faults(seed):
     with symptom(BrokenPromise, "not complete 150 after the last fault"):
-        simulate(22, odd=True)
+        simulate(22, odd=True, radio_seed=seed)
 
 
 @known_issue("the gateway sends its letters by other ways, whose last links have died")
-def test_a_hub_that_hears_only_its_gateway_gets_its_letter():
+@rated("seed", [5], further=range(6, 12))
+def test_a_hub_that_hears_only_its_gateway_gets_its_letter(seed):
     with symptom(BrokenPromise, "not complete 60 after new zeros"):
-        simulate(5, odd=True)
+        simulate(5, odd=True, radio_seed=seed)

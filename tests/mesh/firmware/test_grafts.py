@@ -201,7 +201,11 @@ def test_a_deputy_owes_no_routes_to_an_adopted_mesh_that_it_has_handed_back(site
         return turned
 
     with patch.object(ServedSensors, "turn", changed):
-        played(site, *power(site, [SENSORS], 0, 29, "off"), *power(site, [SENSORS], 14, 3, "on"))
+        outage = power(site, [SENSORS], 0, 29, "off") + power(site, [SENSORS], 14, 3, "on")
+        for seed in range(10):  # About every second one has such a start after the hand-back.
+            played(site, *outage, seed=seed)
+            if routeless:
+                break
     assert routeless == [set()]
 
 

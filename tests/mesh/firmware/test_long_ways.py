@@ -6,7 +6,8 @@ from itertools import combinations
 import numpy as np
 import pytest
 
-from harness.known import cases, known_issue, symptom
+from harness.chance import rated, usually
+from harness.known import known_issue, symptom
 from harness.scenes import event, played, power, unreached
 from harness.sites import write_site
 from oddspan.mesh.gateway.cuts import Cuts
@@ -66,19 +67,31 @@ def test_a_region_that_no_schedule_brings_back_is_planned_for_ever_more_rarely(t
     assert found == [16, 32, 64, 128, 256]
 
 
-LEFT_AT_HOME = known_issue("a sensor that is covered in eight rounds running is left to its own gateway")
-CUTS = ("one_way_loss", 1, 0), ("link_loss", 0.9, 0), ("link_loss", 0.9, 1)
-
-
-@pytest.mark.parametrize(("action", "loss", "seed"), cases(CUTS, LEFT_AT_HOME, ("link_loss", 0.9, 0)))
-def test_sensors_that_are_all_but_cut_off_go_to_the_next_gateway(tmp_path, action, loss, seed):
-    site, links = strip(tmp_path, 220)
+def lost_behind(folder, action, loss, seed):
+    """The share of the readings from round 150 on, if the links across a mesh have turned so poor."""
+    site, links = strip(folder, 220)
     assert site.members(0).tolist() == list(range(20))
     cut = [event(site, 49, 0, action, b, a, loss) for a, b in links if a < 12 <= b < 20]
     decisions = played(site, *cut, seed=seed).decisions
     assert not unreached(decisions[48])
+    return sum(len(unreached(each)) for each in decisions[150:]) / (70 * site.sensors)
+
+
+def test_sensors_that_their_own_mesh_no_longer_hears_go_to_the_next_gateway(tmp_path):
+    assert lost_behind(tmp_path, "one_way_loss", 1, 0) < 0.01
+
+
+LEFT_AT_HOME = known_issue("a sensor that is covered in eight rounds running is left to its own gateway")
+
+
+@LEFT_AT_HOME
+@rated("seed", range(8), misses=2, symptoms=7)
+def test_sensors_that_are_all_but_cut_off_go_to_the_next_gateway(tmp_path, seed):
+    lost = lost_behind(tmp_path, "link_loss", 0.9, seed)
+    with usually():
+        assert lost < 0.06
     with symptom():
-        assert sum(len(unreached(each)) for each in decisions[150:]) < 0.01 * 70 * site.sensors
+        assert lost < 0.01
 
 
 @pytest.mark.parametrize("seed", range(2))
@@ -91,9 +104,10 @@ def test_a_region_at_a_border_that_gets_its_power_back_goes_home(tmp_path, firmw
 
 
 @LEFT_AT_HOME
-def test_sensors_that_lose_a_part_of_their_readings_go_to_the_next_gateway(tmp_path):
+@rated("seed", [1], further=range(2, 8))
+def test_sensors_that_lose_a_part_of_their_readings_go_to_the_next_gateway(tmp_path, seed):
     site, links = strip(tmp_path, 300)
     cut = [event(site, 49, 0, "link_loss", b, a, 0.85) for a, b in links if a < 12 <= b < 20]
-    decisions = played(site, *cut, seed=1).decisions
+    decisions = played(site, *cut, seed=seed).decisions
     with symptom():
         assert sum(len(unreached(each)) for each in decisions[150:]) < 0.01 * 150 * site.sensors

@@ -10,7 +10,8 @@ from unittest.mock import patch
 import numpy as np
 import pytest
 
-from harness.known import cases, known_issue, symptom
+from harness.chance import rated
+from harness.known import known_issue, symptom
 from harness.mesh.trunks import long_strip
 from harness.scenes import event, played, power, schedule_of, wrong_survey
 from harness.sites import edit_site, random_site, site_with_hubs
@@ -161,7 +162,8 @@ def test_a_sensors_state_fits_on_poor_links_that_the_survey_got_wrong(tmp_path):
 LOST_BRANCH = known_issue("the installed schedule of a wrong survey now and then loses a branch")
 
 
-@pytest.mark.parametrize("seed", cases(range(24), LOST_BRANCH, 0, 14))
+@LOST_BRANCH
+@rated("seed", range(24), symptoms=6, further=range(24, 36))
 def test_a_bridge_that_the_survey_got_wrong_is_covered_by_its_sixth_round(tmp_path, seed):
     events = wrong_survey(site := bridge(tmp_path / "site"))
     with symptom():

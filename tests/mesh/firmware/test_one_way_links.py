@@ -2,12 +2,13 @@
 
 import math
 import random
-from itertools import combinations
+from itertools import combinations, product
 
 import numpy as np
 import pytest
 
-from harness.known import cases, known_issue, symptom
+from harness.chance import rated, usually
+from harness.known import known_issue, symptom
 from harness.scenes import event, played, unreached
 from harness.sites import random_readings, write_site
 
@@ -54,13 +55,18 @@ def test_sensors_that_only_one_neighbour_still_hears_are_back_within_an_hour(tmp
 
 
 MUTE = known_issue("it is an aggregator, and the gateway's mends try its dead links one by one")
+KEPT = 21, 24, 31, 36, 38, 39
 
 
-@pytest.mark.parametrize("kept", cases([21, 24, 31, 36, 38, 39], MUTE, 38, 39))
-def test_a_sensor_that_only_one_neighbour_still_hears_finds_it_within_ten_rounds(tmp_path, kept):
+@MUTE
+@rated(("kept", "seed"), product(KEPT, range(2)), misses=4, symptoms=9)
+def test_a_sensor_that_only_one_neighbour_still_hears_finds_it_within_ten_rounds(tmp_path, kept, seed):
     site, links = grid(tmp_path, 20, 3, (-10, 10), 60)
     cut = [(30, a + b - 30) for a, b in links if 30 in (a, b) and kept not in (a, b)]
-    decisions = played(site, *(event(site, 40, 0, "one_way_loss", *ends, 1) for ends in cut)).decisions
-    assert not all(30 in unreached(each) for each in decisions[40:50])
+    decisions = played(
+        site, *(event(site, 40, 0, "one_way_loss", *ends, 1) for ends in cut), seed=seed
+    ).decisions
+    with usually():
+        assert not all(30 in unreached(each) for each in decisions[40:50])
     with symptom():
         assert sum(30 in unreached(each) for each in decisions[50:]) <= 1

@@ -3,9 +3,9 @@
 from unittest.mock import patch
 
 import numpy as np
-import pytest
 
-from harness.known import cases, known_issue, symptom
+from harness.chance import rated
+from harness.known import known_issue, symptom
 from harness.mesh.trunks import SENSORS, cut, installed, long_strip, named, no_new_schedule, schedule_of
 from harness.scenes import event, played, power, unreached
 from harness.sites import site_with_hubs
@@ -75,7 +75,8 @@ def lone_death(tmp_path, firmware, seed=0):
 OUT_OF_SWEEPS = known_issue("the fallback cannot always carry all of a dead aggregator's cluster")
 
 
-@pytest.mark.parametrize("seed", cases([0, 1], OUT_OF_SWEEPS, 0))
+@OUT_OF_SWEEPS
+@rated("seed", range(6), symptoms=3, further=range(6, 28))
 def test_an_aggregator_that_dies_alone_costs_only_its_own_reading_until_it_is_back(tmp_path, firmware, seed):
     dead, _, decisions, _ = lone_death(tmp_path, firmware, seed)
     assert decisions[-1].status == "complete"
@@ -151,13 +152,14 @@ def test_a_gateway_that_has_lost_its_flash_measures_before_it_plans(tmp_path, fi
 
 
 @known_issue("a dead hub's children keep their seats until the shift ends, and their backups can fail")
-def test_dead_hubs_cost_only_their_own_readings_from_two_rounds_on(tmp_path, firmware):
+@rated("seed", [0], further=range(1, 4))
+def test_dead_hubs_cost_only_their_own_readings_from_two_rounds_on(tmp_path, firmware, seed):
     """Those with the largest branches in the first measured schedule die: too few to end its shift."""
     site = site_with_hubs(tmp_path, 1500, 70)
-    played(site, rounds=16)
+    played(site, rounds=16, seed=seed)
     routes = (schedule := firmware[1500].shifts.latest).routes
     hubs = [node for node, each in routes.items() if each.seat and not each.role and routes[each.parent].role]
     dead = set(sorted(hubs, key=lambda node: -schedule.harm([node]))[:11])
-    decisions = played(site, *power(site, dead, 40, 0, "off")).decisions
+    decisions = played(site, *power(site, dead, 40, 0, "off"), seed=seed).decisions
     with symptom():
         assert sum(len(unreached(each) - dead) for each in decisions[42:]) == 0

@@ -1,8 +1,8 @@
 """What fades, deaths and a wrong survey cost the mesh. No verdict is wrong in any."""
 
 import numpy as np
-import pytest
 
+from harness.chance import rated
 from harness.known import known_issue, symptom
 from harness.scenes import event, played, unreached, wrong_survey
 from harness.sites import random_site, site_with_hubs
@@ -25,7 +25,7 @@ def test_sensors_behind_many_scattered_dead_ones_find_another_way(tmp_path):
 
 
 @known_issue("the first schedule goes by the survey")
-@pytest.mark.parametrize("seed", range(3))
+@rated("seed", range(3), further=range(3, 6))
 def test_a_wrong_survey_costs_no_round_after_the_census_one_sensor_in_a_hundred(tmp_path, seed):
     site = site_with_hubs(tmp_path, 1500, 30)
     decisions = played(site, *wrong_survey(site), rounds=14, seed=seed).decisions

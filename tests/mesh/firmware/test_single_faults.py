@@ -7,7 +7,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from harness.known import cases, known_issue, symptom
+from harness.chance import rated
+from harness.known import known_issue, symptom
 from harness.mesh.trunks import no_new_schedule
 from harness.patches import booted, watched
 from harness.scenes import event, played, power, routes_of, subtree, unreached
@@ -140,12 +141,8 @@ LONG_CALL = known_issue("a call that retraces many stray reports outlasts the ro
 DEGREES = {"disc": 16, "strip": 14}
 
 
-@pytest.mark.parametrize(
-    ("shape", "seed"),
-    cases(
-        product(DEGREES, range(8)), LONG_CALL, *product(["disc"], [5, 6, 7]), *product(["strip"], [1, 6, 7])
-    ),
-)
+@LONG_CALL
+@rated(("shape", "seed"), product(DEGREES, range(8)), symptoms=11)
 def test_round_0_lacks_under_one_sensor_in_a_hundred_though_half_of_its_links_are_dead(tmp_path, shape, seed):
     site = random_site(tmp_path, shape, SENSORS, degree=DEGREES[shape], loss=0, seed=seed)
     tree = routes_of(site)

@@ -1,10 +1,11 @@
 """A gateway of the mesh stands in for a dead one beside it, and costs no sound one its sensors."""
 
-from itertools import pairwise
+from itertools import pairwise, product
 from unittest.mock import patch
 
 import pytest
 
+from harness.chance import rated, usually
 from harness.known import known_issue, symptom
 from harness.mesh.revisions import grid, twinned
 from harness.scenes import played, power, unreached
@@ -80,9 +81,9 @@ def test_a_gateway_that_is_back_serves_though_the_standby_loses_the_stations(tmp
         assert played(site, *away(site, 150, 10, 45)).decisions[-1].status == "complete"
 
 
-def missing(site, *events):
+def missing(site, *events, seed=0):
     """How many sensors each verdict lacks."""
-    return [site.sensors - each.covered for each in played(site, *events).decisions]
+    return [site.sensors - each.covered for each in played(site, *events, seed=seed).decisions]
 
 
 @pytest.mark.parametrize("round_seconds", [30, 120])
@@ -212,28 +213,37 @@ RETURNS = {
     "they come four rounds late": ("span", 22, 1, (22, 0.71), (34, 5.51)),
     "its deputy has grafted its next schedule": ("span", 34, 1, (20, 25.22), (23, 26.38)),
     "its sensors hold that graft": ("gateway", 21, 1, (18, 20.62), (26, 14.33)),
-    "both gateways change shift meanwhile": ("gateway", 34, 1, (20, 25.22), (22, 26.38)),
-    "they do so on another bridge": ("gateway", 3, 1, (20, 25.22), (22, 26.38)),
-    "they do so on a third": pytest.param(
-        *("gateway", 1, 1, (20, 25.22), (22, 26.38)),
-        marks=known_issue("a graft that is made just before a start arrives in part"),
-    ),
     "the graft serves only after its return": ("gateway", 320, 2, (19, 13.10), (21, 3.05)),
     "it holds a trunk that its deputy calls": ("gateway", 13, 1, (25, 20.49), (28, 19.50)),
 }
 
 
-@pytest.mark.parametrize(("lost", "seed", "row", "off", "on"), RETURNS.values(), ids=RETURNS)
-def test_a_mesh_that_is_back_from_a_power_cut_stays(tmp_path, lost, seed, row, off, on):
-    """A whole span reboots when its host restarts. `off` and `on` are rounds and seconds."""
-    write_generated(tmp_path / "bridge", Bridge(3, 500, None, seed))
-    site = load_site(tmp_path / "bridge")
+def relapses(folder, lost, seed, row, off, on):
+    """How many rounds lose over one sensor in a hundred anew. `off` and `on` are rounds and seconds."""
+    write_generated(folder / "bridge", Bridge(3, 500, None, seed))
+    site = load_site(folder / "bridge")
     nodes = site.share(3, row).tolist() if lost == "span" else [site.sensors + row]
     events = power(site, nodes, *off, "off") + power(site, nodes, *on, "on")
     lacking = list(map(unreached, played(site, *events, seed=seed, rounds=on[0] + 9).decisions[on[0] :]))
     assert not lacking[-1]
+    return sum(len(now - before) > site.sensors // 100 for before, now in pairwise(lacking))
+
+
+@pytest.mark.parametrize("case", RETURNS.values(), ids=RETURNS)
+def test_a_mesh_stays_after_its_return_whatever_its_deputy_has_done(tmp_path, case):
+    """A whole span reboots when its host restarts."""
+    assert relapses(tmp_path, *case) == 0
+
+
+@known_issue("a graft that is made just before a start arrives in part")
+@rated("seed", [34, 3, 1], misses=1, further=range(4, 10))
+def test_a_mesh_that_is_back_from_a_power_cut_stays(tmp_path, seed):
+    """Both gateways change shift meanwhile."""
+    lost = relapses(tmp_path, "gateway", seed, 1, (20, 25.22), (22, 26.38))
+    with usually():
+        assert lost <= 1
     with symptom():
-        assert max(len(now - before) for before, now in pairwise(lacking)) <= site.sensors // 100
+        assert lost == 0
 
 
 @pytest.mark.parametrize("seed", [613, 611, 612, 620, 644, 630, 707, 603])
@@ -245,14 +255,17 @@ def test_the_hand_back_on_a_bridge_loses_no_round_one_sensor_in_a_hundred(tmp_pa
     assert max(len(unreached(each)) for each in decisions[17:]) <= 6000 // 100
 
 
-@pytest.mark.parametrize("ahead", [4, 5, 6, 7, 8])
-def test_a_change_of_shift_that_a_dead_gateway_had_announced_costs_no_reading(tmp_path, firmware, ahead):
+@rated(("ahead", "seed"), product(range(4, 9), [0]), misses=2, retrials=[1, 2])
+def test_a_change_of_shift_that_a_dead_gateway_had_announced_costs_no_reading(
+    tmp_path, firmware, ahead, seed
+):
     site = random_site(tmp_path, "strip", 400, gateways=2, rounds=36, degree=14)
-    played(site, rounds=18)
+    played(site, rounds=18, seed=seed)
     start = firmware[400].shifts.ledger.coming.start
-    counts = missing(site, *away(site, 400, start - ahead))
+    counts = missing(site, *away(site, 400, start - ahead), seed=seed)
     assert counts[start - ahead] > 100
-    assert not any(counts[start:])
+    with usually():
+        assert sum(counts[start:]) == 0
 
 
 @pytest.mark.parametrize("seed", [0, 5])

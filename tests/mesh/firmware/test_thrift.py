@@ -5,6 +5,7 @@ from unittest.mock import patch
 import numpy as np
 import pytest
 
+from harness.chance import rated
 from harness.known import known_issue, symptom
 from harness.patches import overridden
 from harness.scenes import event, played, power, schedule_of, unreached
@@ -39,7 +40,7 @@ def link(graph):
     return Link(7, graph.timetable)
 
 
-def watched(site, look, *events, rounds):
+def watched(site, look, *events, rounds, seed=0):
     """The result, and what `look` makes of the gateway at the end of each round."""
     seen, close = [], Gateway._close
 
@@ -48,13 +49,17 @@ def watched(site, look, *events, rounds):
         return close(gateway, finish)
 
     with patch.object(Gateway, "_close", closing):
-        return played(site, *events, rounds=rounds), seen
+        return played(site, *events, rounds=rounds, seed=seed), seen
+
+
+def measured_routes(site, seed=0):
+    """Of the first measured schedule, which serves by round 40."""
+    return watched(site, lambda gateway: gateway.shifts.ledger.current.routes, rounds=40, seed=seed)[1][-1]
 
 
 @pytest.fixture(scope="module")
 def routes(site):
-    """Of the first measured schedule, which serves by round 40."""
-    return watched(site, lambda gateway: gateway.shifts.ledger.current.routes, rounds=40)[1][-1]
+    return measured_routes(site)
 
 
 def troubles(link, failed):
@@ -84,7 +89,7 @@ def far_aggregator(routes):
     return max(middle, key=lambda node: routes[node].role.lead)
 
 
-def after_an_aggregators_death(site, routes, number=42):
+def after_an_aggregators_death(site, routes, number=42, seed=0):
     """The plans that are sent from then on, and the rounds in which a relay waits."""
     plans, waits, end = [], [], Collector.end
 
@@ -97,7 +102,7 @@ def after_an_aggregators_death(site, routes, number=42):
         return follow(relay, *arguments)
 
     with patch.object(Collector, "end", ending), patch.object(Relay, "_follow_up", following):
-        played(site, *power(site, [far_aggregator(routes)], number, 0, "off"), rounds=number + 6)
+        played(site, *power(site, [far_aggregator(routes)], number, 0, "off"), rounds=number + 6, seed=seed)
     return list(filter(None, plans[number:])), waits
 
 
@@ -135,15 +140,17 @@ def test_an_aggregator_that_was_off_when_a_plan_came_is_covered_and_holds_it_onc
 
 
 @known_issue("relays wait for children that a mend is moving")
-def test_a_dead_aggregator_costs_the_trunk_neither_a_plan_nor_a_wait_in_each_round(site, routes):
-    sent, waits = after_an_aggregators_death(site, routes)
+@rated("seed", [0], further=range(1, 10))
+def test_a_dead_aggregator_costs_the_trunk_neither_a_plan_nor_a_wait_in_each_round(site, seed):
+    sent, waits = after_an_aggregators_death(site, measured_routes(site, seed), seed=seed)
     with symptom():
         assert all(name[1] >= 42 for name in sent) and {each for each in waits if each >= 42} == {42}
 
 
 @known_issue("on about one trunk in seven, the relays above wait in a second round")
-def test_a_dead_aggregator_costs_the_trunk_no_old_plan_and_no_wait_in_the_next_two_rounds(site, routes):
-    sent, waits = after_an_aggregators_death(site, routes)
+@rated("seed", [0], further=range(1, 18))
+def test_a_dead_aggregator_costs_the_trunk_no_old_plan_and_no_wait_in_the_next_two_rounds(site, seed):
+    sent, waits = after_an_aggregators_death(site, measured_routes(site, seed), seed=seed)
     assert all(name[1] >= 41 for name in sent)
     with symptom():
         assert {42, 43, 44} & set(waits) == {42}  # After those, a mend moves the trunk.
