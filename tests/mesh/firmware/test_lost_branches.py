@@ -72,7 +72,6 @@ def test_under_fades_the_search_for_a_lost_branch_leaves_the_verdicts_call_its_t
     assert max(len(unreached(decisions[number])) for number in LOADED) <= 2 * 75
 
 
-@known_issue("the first call leaves after the fallback and waits for a detour, so the second has no time")
 def test_on_a_deep_mesh_a_branch_that_is_lost_between_two_passes_leaves_the_verdict_exact(tmp_path):
     """A few sensors are rebooting, so the gateway awaits the fallback before it calls."""
     deck, events = LoadedDeck(tmp_path, 180, LOADED, loss=0.01, seed=0), []
@@ -82,5 +81,4 @@ def test_on_a_deep_mesh_a_branch_that_is_lost_between_two_passes_leaves_the_verd
             events += power(deck.site, range(880 + turn, 900, 5), number, second, state)
     decisions = played(deck.site, *events).decisions
     assert decisions[LOADED[0] - 1].status == "complete"
-    with symptom():
-        assert [decisions[number].status for number in LOADED] == ["partial"] * 2
+    assert [decisions[number].status for number in LOADED] == ["partial"] * 2

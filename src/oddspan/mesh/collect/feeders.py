@@ -25,12 +25,15 @@ class Reach(IntEnum):
 
 
 class Feeders:
-    __slots__ = ("_gaps", "_planned", "_strays", "_untimed", "all", "prompt")
+    __slots__ = ("_gaps", "_heights", "_planned", "_rest", "_strays", "_untimed", "all", "prompt")
 
     def __init__(self, role: TrunkRole | None, timetable: Timetable) -> None:
         self._planned = role.children if role else ()
         self._gaps, self._untimed = dict(self._planned), timetable.beat + _EXCHANGE_SLOTS
         self._strays: set[object] = set()
+        self._heights: dict[int, int] = {}
+        self._rest = role.span - role.lead if role else 0
+        """The greatest height that was planned."""
         self.all: set[int] = set()
         self.prompt: set[int] = set()
         """Those whose reports came on the trunk. Their answers can be merged, so they are waited for."""
@@ -45,7 +48,12 @@ class Feeders:
         self._strays |= strays
         self.all.add(sender)
         gap = self._gaps.setdefault(sender, max(self._gaps.values(), default=0) + self._untimed)
+        self._heights[sender] = max(self._heights.get(sender, 0), *(each.height + gap for each in reports))
         return [each._replace(height=each.height + gap) for each in reports]
+
+    def height(self, branches: list[Branch]) -> int:
+        """The sum of the gaps from here to the furthest end of these."""
+        return max((self._heights.get(each.node, self._rest) for each in branches), default=0)
 
     @property
     def has_strays(self) -> bool:

@@ -212,11 +212,12 @@ class Relay:
             until = link.end
         else:  # One that a fade has held up is still passed on, as late replies are carried.
             until = max(call.times.limit(call.lead), trunk.late_end(link, call.times) - call.lead)
-        times = call.times.delayed(link.now - trunk.call_due(self._next_due(), call.lead))
         resting = {
             node for node, rounds in self.absent.items() if rounds >= _RESTING_ROUNDS
         } - self.feeders.all
         branches = [each for each in self.feeders.branches(call.reach) if each.node not in (sender, *resting)]
+        height = self.feeders.height(branches)
+        times = call.times.delayed(trunk.call_due(link.now, height) - call.times.due(call.lead + height))
         flaky = {node for node in self.absent if self._lapses.get(node, 0) > _FLAKY_LAPSES}
         doubtful = (self._doubtful | flaky) - self.feeders.all
         self._offers.make(link, call, branches, self._next_due(), until, doubtful)
