@@ -23,10 +23,10 @@ Another aggregator may have counted a copy of one, and the gateway could then us
 class Members:
     __slots__ = (
         "_answered",
-        "_full",
         "_kinds",
         "_label",
         "_outdated",
+        "_parts",
         "_route",
         "_withheld",
         "digest",
@@ -47,15 +47,13 @@ class Members:
         self._answered: list[Question] = []
         self.known: dict[tuple[Label, QuestionId], Summaries] = {}
         """Its children's answers to those."""
-        self._full: Report | None = None
-        """Its own last report, with all its earlier answers."""
         self._label: Label | None = None
-        """That report's, which outlasts it."""
+        self._parts: list[Label] = []
+        """These two are of its own last report, and of its children's that went into that."""
 
     @property
     def known_bytes(self) -> int:
-        own = self._full.answers.values() if self._full else ()
-        return sum(len(each) for summaries in (*self.known.values(), *own) for each in summaries)
+        return sum(len(each) for summaries in self.known.values() for each in summaries)
 
     def note(self, reports: list[Report]) -> None:
         """As they come. Only those that are still on the trunk can be merged with later ones."""
@@ -66,18 +64,12 @@ class Members:
                     for (label, name), summaries in self.known.items()
                     if label == report.label or label.clusters.isdisjoint(report.label.clusters)
                 } | report.answers
-        self._make_room()
-
-    def _make_room(self) -> None:
-        """Its own answers go first, as only a receiver off the trunk needs those."""
-        if self.known_bytes > _KNOWN_BYTES:
-            self._full = None
         if self.known_bytes > _KNOWN_BYTES:
             self.forget()
 
     def forget(self) -> None:
         """A branch that is lost then costs a further pass."""
-        self.known, self._full = {}, None
+        self.known = {}
 
     def keep(self, held: Values) -> None:
         """Take its members' values out of these."""
@@ -115,20 +107,21 @@ class Members:
             return self.answer(question, reports)
         if not self.digest.builds_on_earlier or own.question != question.name:
             return [own, *others]
-        parts, before = [each for each in reports if id(each) not in map(id, others)], self._label
-        self._full = full = own._replace(earlier=tuple(self._earlier(question, parts)))
+        before, self._label = self._label, own.label
+        self._parts = [each.label for each in reports if id(each) not in map(id, others)]
         self._answered.append(question)
-        self._label = own.label
-        self._make_room()
-        return [own if before in (None, own.label) else full, *others]
-
-    def _earlier(self, latest: Question, parts: list[Report]) -> Iterator[tuple[QuestionId, Summaries]]:
-        for name, queries in self._answered:
-            if not {*queries} <= {*latest.queries}:
-                with suppress(KeyError, IndexError, DecodeError):
-                    theirs = [self.known[each.label, name] for each in parts]
-                    yield name, self.digest.summaries(self.kept, queries, theirs)
+        return [own, *others] if before in (None, own.label) else self.in_full([own, *others])
 
     def in_full(self, reports: list[Report]) -> list[Report]:
-        """For a receiver that has not had its earlier answers."""
-        return [self._full if self._full and each[:2] == self._full[:2] else each for each in reports]
+        """For a receiver that has not had its earlier answers. They are made anew, which saves their room."""
+        last = self._answered and (self._label, self._answered[-1].name)
+        return [
+            each._replace(earlier=tuple(self._earlier())) if each[:2] == last else each for each in reports
+        ]
+
+    def _earlier(self) -> Iterator[tuple[QuestionId, Summaries]]:
+        for name, queries in self._answered:
+            if not {*queries} <= {*self._answered[-1].queries}:
+                with suppress(KeyError, IndexError, DecodeError):
+                    theirs = [self.known[label, name] for label in self._parts]
+                    yield name, self.digest.summaries(self.kept, queries, theirs)

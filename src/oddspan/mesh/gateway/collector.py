@@ -180,7 +180,7 @@ class Collector:
             except DecodeError:
                 continue
             if cargo.reports:
-                cargo.reports = self.feeders.note(sender, cargo.reports)
+                cargo.reports = list(filter(self._is_news, self.feeders.note(sender, cargo.reports)))
                 self.eager &= cargo.eager
                 if not self.calls:
                     due = self._link.timetable.backups.stop + self._span * self.stretch // EVEN
@@ -197,6 +197,12 @@ class Collector:
                 with suppress(DecodeError):
                     if topic == Topic.CLUSTER:
                         self.aggregators.learn(node, ClusterRoster.decode(note, node))
+
+    def _is_news(self, report: Report) -> bool:
+        """A copy from an earlier pass does not show that its sensors are still there."""
+        earlier = (each for each in self.reports if each.question == report.question)
+        is_old = bool(self._asked) and report.question not in self._asked
+        return not (is_old and self.aggregators.of([report]) <= self.aggregators.of(earlier))
 
     def file(self) -> None:
         """File the last pass's reports, each with those of earlier passes that answer the same question.
