@@ -1,5 +1,6 @@
 """What detours cost their escorts, that each hop has them, and what else fades change in a schedule."""
 
+from collections import defaultdict
 from contextlib import suppress
 
 import numpy as np
@@ -135,6 +136,39 @@ def test_a_caller_leaves_the_slow_beats_to_an_escort_that_has_its_copy(graph):
     copied = min(slot for slot, to in sent if to == 7)
     resumed = min(slot for slot, to in sent if to == 6 and slot > copied and slot in beats)
     assert 4 <= len([each for each in beats if copied < each < resumed]) <= 8
+
+
+def copies_for_a_dead_node(graph, ways, **options):
+    """Each copy's slot, by its first escort. 6 has died since its report, and the escorts take all."""
+    link, copies, reply = Link(5, graph.timetable), defaultdict(list), None
+    link.detours = ways
+    link.is_new(6, 0)
+    beats = beats_of(6, graph.timetable.beat, 0, 900)
+    sending = link.send(detours.Guarded(link, 6, frames.CALL, b"call", beats, **options))
+    with suppress(StopIteration):
+        while True:
+            _, slot, _, to, payload, _ = sending.send(reply)
+            if (reply := to != 6) and payload[1] & frames.KIND == frames.CALL:
+                copies[to].append(slot)
+    return copies
+
+
+WAYS = (
+    Detour(6, (10, 11, 12, 6), (200, 203, 206)),
+    Detour(6, (20, 21, 22, 6), (203, 206, 209)),
+    Detour(6, (30, 31, 32, 33, 7), (206, 209, 212, 215)),
+    Detour(6, (40, 41, 42, 43, 7), (209, 212, 215, 218)),
+)
+
+
+def test_a_call_has_tried_every_way_past_a_dead_node_soon_after_its_first_copy_has_failed(graph):
+    firsts = sorted(slots[0] for slots in copies_for_a_dead_node(graph, WAYS).values())
+    assert len(firsts) == len(WAYS)
+    assert firsts[-1] - firsts[0] < 2 * detours.period(graph.timetable)
+
+
+def test_no_copy_skips_to_a_node_that_is_called_by_itself(graph):
+    assert copies_for_a_dead_node(graph, WAYS, others=[7]).keys() == {10, 20}
 
 
 def test_a_copy_meets_a_receiver_that_awaits_nothing_more_and_has_only_been_woken(graph):

@@ -467,7 +467,7 @@ class Relay:
 
         def offer(to: int) -> detours.Guarded:
             slots, past = trunk.report_beats(link, to, role, due, until), partial(self._encode_strayed, load)
-            return detours.Guarded(link, to, frames.CARGO, self._encode(load), slots, past)
+            return detours.Guarded(link, to, frames.CARGO, self._encode(load), slots, past, (turn.to,))
 
         if role and role.parent != turn.to:
             if link.has_room(load.size):

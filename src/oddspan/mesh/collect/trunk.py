@@ -6,7 +6,7 @@ leaves time for what it has to get to the top.
 """
 
 from bisect import bisect_left
-from collections.abc import Callable, Container, Iterable, Sequence
+from collections.abc import Callable, Container, Sequence
 from contextlib import suppress
 from itertools import chain, repeat
 from typing import Final, NamedTuple
@@ -228,13 +228,14 @@ class Offers:
         self,
         link: Link,
         call: Call,
-        branches: Iterable[Branch],
+        branches: Sequence[Branch],
         start: int,
         until: int,
         doubtful: Container[int] = (),
     ) -> None:
         """In place of the last call's. `start` is when this one was due to leave the gateway."""
         self.withdraw()
+        called = {each.node for each in branches}
         for node, gap in branches:
             own = call._replace(lead=call.lead + gap, gap=gap)
             slots = call_beats(link, node, start, own.lead, until)
@@ -243,7 +244,7 @@ class Offers:
             if node in doubtful:
                 self.outgoing.append(link.prepare(node, frames.CALL, body, slots[:_DOUBTFUL_STARTS], 1))
             else:
-                self.outgoing.append(detours.Guarded(link, node, frames.CALL, body, slots))
+                self.outgoing.append(detours.Guarded(link, node, frames.CALL, body, slots, others=called))
 
     def add(self, message: Outgoing) -> None:
         """In place of an earlier try at the same."""

@@ -12,7 +12,7 @@ it pays to fill each beat with tries.
 The receiver may be dead, so some detours *skip* it and end at the node beyond. Those are tried last.
 """
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Container, Iterable, Sequence
 from typing import Final, NamedTuple
 
 from oddspan.detect.bits import Reader, Writer
@@ -125,14 +125,20 @@ class Guarded(Outgoing):
         body: bytes,
         slots: Sequence[int],
         past: Callable[[], bytes] | None = None,
+        others: Container[int] = (),
     ) -> None:
-        """`past` gives the body for the nodes beyond its receiver, if that differs."""
+        """`past` gives the body for the nodes beyond its receiver, if that differs. No copy goes to the
+        `others`, which are sent their own."""
         direct = link.prepare(to, kind, body, slots)
         super().__init__(to, direct.payloads, direct.slots)
         self._link, self._kind, self._body, self._past = link, kind, body, past
         self._is_fading = link.fading or link.may_be_dead(to)
         self._heads = {to: kind | int.from_bytes(direct.payloads[0][:1]) & frames.DETAIL}
-        self._ways = [way for way in link.detours if to in (way.neighbour, way.nodes[-1])]
+        self._ways = [
+            way
+            for way in link.detours
+            if way.nodes[-1] == to or (way.neighbour == to and way.nodes[-1] not in others)
+        ]
         self._wakes: dict[Detour, Outgoing] = {}
         self._copies: dict[Detour, Outgoing] = {}
         self._spent: set[Detour] = set()
@@ -142,10 +148,14 @@ class Guarded(Outgoing):
 
     @property
     def receipt_due(self) -> int:
+        return max(self._receipts_due, default=0)
+
+    @property
+    def _receipts_due(self) -> Iterable[int]:
         """For the copies that escorts have taken."""
         beat, copies = self._link.timetable.beat, self._copies.items()
         hop = SLOW_BEAT * beat + max(beat * (1 + self._link.bulky), len(self.payloads))
-        return max((each.heard + hop * len(way.nodes) for way, each in copies if each.is_taken), default=0)
+        return (each.heard + hop * len(way.nodes) for way, each in copies if each.is_taken)
 
     @property
     def _keen_starts(self) -> int:
@@ -176,8 +186,8 @@ class Guarded(Outgoing):
             link.woken = max(link.woken, now)
         others = [
             chance
-            for each in self._side_messages(max(now, self.heard + SLOW_BEAT * link.timetable.beat))
-            for chance in each.chances(now if each in self._wakes.values() else resumed)
+            for way, each in self._side_messages(max(now, self.heard + SLOW_BEAT * link.timetable.beat))
+            for chance in each.chances(now if each is self._wakes[way] or self._is_due(way, now) else resumed)
             if chance[0] <= self.slots[-1]
         ]
         own = self._own_chances(resumed if self._is_fading and self.silent else now)
@@ -185,6 +195,14 @@ class Guarded(Outgoing):
             own = self._own_chances(own[0][0] + 1)
         # Its own tries must not run into the rare slot of an escort.
         return others + [each for each in own if not any(0 <= at - each[0] < self.burst for at, _ in others)]
+
+    def _is_due(self, way: Detour, now: int) -> bool:
+        """Once one copy has brought no receipt, a way that has had none waits for no other.
+
+        Under fades that is so common that the further copies would cost more than they save.
+        """
+        failed = self._spent or min(self._receipts_due, default=now) < now
+        return bool(failed) and not self._link.fading and way not in self._spent
 
     def _is_left_to_an_escort(self, slot: int) -> bool:
         """One that has a copy tries the receiver's slow beats, and a call may be awaited on no others."""
@@ -196,7 +214,7 @@ class Guarded(Outgoing):
             and any(slot < each.heard + period(timetable) for each in copies)
         )
 
-    def _side_messages(self, start: int) -> Iterable[Outgoing]:
+    def _side_messages(self, start: int) -> Iterable[tuple[Detour, Outgoing]]:
         """For each detour its wake, and then its copy."""
         link, is_hopeless = self._link, self.silent >= self._keen_starts
         if self.note_receipt not in link.stuck:
@@ -212,16 +230,19 @@ class Guarded(Outgoing):
                 delay = self._delay(way) + watch_step(link.timetable) * (way in self._spent)
                 self._copies[way] = self._copy(way, max(link.now, wake.heard + 2 * WAKE_SLOTS) + delay)
             if way.nodes[-1] not in self.takers:
-                yield self._copies.get(way, wake)
+                yield way, self._copies.get(way, wake)
 
     def _delay(self, way: Detour) -> int:
         """A receiver that is skipped may be given up, so that waits for a sign of its death."""
         reached, timetable = {each.nodes[-1] for each in self._link.reached}, self._link.timetable
         if way.nodes[-1] == self.to:  # It may only be taking another's bulky report.
             return _HOP_BEATS * timetable.beat * self._link.bulky
-        if self.to in reached or self._link.has_heard(self.to):
-            return period(timetable)
-        return 0 if way.nodes[-1] in reached else 2 * _HOP_BEATS * timetable.beat
+        if way.nodes[-1] in reached and self.to not in reached:
+            return 0
+        is_alive = self.to in reached or self._link.has_heard(self.to)
+        delay = period(timetable) if is_alive else 2 * _HOP_BEATS * timetable.beat
+        # A call may have been stuck for long before its escorts' watches.
+        return max(0, delay - (self._link.now - self.slots[0]) * (self._kind == frames.CALL))
 
     def _wake(self, way: Detour, start: int) -> Outgoing:
         link = self._link
