@@ -30,12 +30,12 @@ class LoadedDeck:
             channels={"strain": {"k": 5, "threshold": 30}},
         )
 
-    def cut(self, column, number, second):
-        """From that second to the round's end, no link crosses the deck just before this column."""
+    def cut(self, column, number, second, until=30):
+        """Between these seconds of the round, no link crosses the deck just before this column."""
         before = [x < column * 10 for x, *_ in self._places]
         return [
             event(self.site, *when, "link_loss", a, b, loss)
             for a, b in self._links
             if before[a] != before[b]
-            for when, loss in (((number, second), 1.0), ((number + 1, 0), self._loss))
+            for when, loss in (((number, second), 1.0), ((number, until), self._loss))
         ]

@@ -101,6 +101,8 @@ class Collector:
         """The last call's question, if there has been one."""
         self.present = NOBODY.sensors
         """The sensors in the reports of the last pass, and in earlier ones that answer the same."""
+        self._before = NOBODY.sensors
+        """The same before the last call, whose query was made for those. Their sum is filed too."""
         self.marks = NOBODY.marks
         self.withheld = NOBODY.sensors
         """These two are of any report."""
@@ -224,7 +226,10 @@ class Collector:
         self.withheld = self.withheld.union(*(each.label.withheld for each, _ in counted))
         for name in dict.fromkeys(report.question for report, _ in reversed(counted)):
             if name in self.questions:
-                self._add_up(name, [each for each in counted if each[0].question == name])
+                own = [each for each in counted if each[0].question == name]
+                if (same := [each for each in own if each[1].sensors <= self._before]) and same != own:
+                    self._add_up(name, same)
+                self._add_up(name, own)
 
     def _add_up(self, name: QuestionId, counted: list[tuple[Report, Contributors]]) -> None:
         """Leaves out each report that shares a sensor with an earlier one.
@@ -321,7 +326,7 @@ class Collector:
         end = min(top + patience, latest)
         start = min(top, end) - span * self._call_stretch // EVEN
         times = TrunkPass.between(start, end, span, self._call_stretch)
-        self.questions[question.name], self._asked = queries, {question.name}
+        self.questions[question.name], self._asked, self._before = queries, {question.name}, self.present
         self.cargo.reports, self._longest, self.unfinished = [], 0, set()
         unwanted = self.files.excluded - self.withheld
         outdated = unwanted & self.files.outdated & behind
@@ -374,6 +379,11 @@ class Collector:
         """The nodes of the trunk that one of these reports has had to get round."""
         roles = (self._routes[node].role for node in self._routes.keys() & {each.stray for each in reports})
         return {role.parent for role in roles if role}
+
+    @property
+    def may_return(self) -> bool:
+        """Whether a pass has lacked aggregators that may well be alive."""
+        return bool(self.dropped - self._given_up)
 
     def lost_branches(self) -> set[int]:
         """The aggregators that have not reported, and may well be alive."""

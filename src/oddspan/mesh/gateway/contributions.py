@@ -87,6 +87,14 @@ class Contributions:
     def heard_in_any(self) -> frozenset[int]:
         return frozenset[int]().union(*map(self.heard, self._files))
 
+    @property
+    def fullest(self) -> Contribution:
+        return max(self._files, key=lambda each: len(each.contributors.sensors))
+
+    def is_whole(self, file: Contribution, queries: list[bytes]) -> bool:
+        """Whether it answers them all, and counts nobody who is to be left out."""
+        return file.answered(queries) == len(queries) and self.excluded.isdisjoint(file.contributors.sensors)
+
     def best(self, queries: list[bytes]) -> Contribution:
         """The fullest file that answers them all, unless it lacks most of what the fullest of any has."""
         files = [file for file in self._files if self.excluded.isdisjoint(file.contributors.sensors)]
