@@ -65,6 +65,20 @@ def test_a_gateway_that_turns_slow_keeps_its_mesh_in_every_round():
     assert [decision.status for decision in rounds] == ["complete"] * 3
 
 
+@pytest.mark.parametrize("lockstep", [False, True])
+@pytest.mark.parametrize("needs_a_pass", [False, True])
+def test_a_mending_gateway_is_told_at_once_whether_what_it_has_needs_a_pass(lockstep, needs_a_pass):
+    mesh = PaperMesh([ChannelQuery(5, 20, 10)], np.zeros(len(STEPS), int), lockstep=lockstep)
+    mesh.play(STEPS)
+    if needs_a_pass:
+        mesh.gateways[0].plan = Query((blind(mesh.channels[0]),)).encode()
+    mesh.begin(STEPS)
+    mesh.conductor.receive(interim := replace(mesh.gateways[0].answer(), mending=True))
+    words, decisions = mesh.conductor.drain()
+    assert ([word.queries for *_, word in words], decisions) == ([interim.queries] * needs_a_pass, [])
+    assert mesh.conductor.drain() == ([], [])
+
+
 def test_a_late_repair_is_waited_for_while_the_answers_in_hand_decide():
     decision = mend(warm(), [1500], 2800)
     assert (decision.status, decision.decided_slot) == ("complete", 2800 + EXCHANGE_SLOTS)

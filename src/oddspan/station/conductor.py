@@ -101,6 +101,8 @@ class _Round:
         """Those of them that it waits for only because they lack a branch."""
         self.news = False
         """One that is held, or that was asked, has answered since."""
+        self.interim = False
+        """A mending gateway has answered, and that has yet to be judged."""
         self.exclude: dict[int, set[int]] = defaultdict(set)
         self.unfetched: Evaluation | None = None
         """The verdict that it had when it asked for watched values that the plan lacked."""
@@ -210,6 +212,7 @@ class Conductor:
         this, gateway = self._round, report.answer.gateway
         this.news |= this.asked.pop(gateway, None) is not None or gateway in this.held
         this.late.discard(gateway)
+        this.interim |= report.answer.mending
         if not report.answer.mending and gateway in this.sent and not self._behind(report):
             del this.sent[gateway]
         if self._term is None or report.summaries is None or gateway not in this.held:
@@ -279,8 +282,32 @@ class Conductor:
                 break
             decisions.append(decision)
             self._go_to(decision.round + 1)
+        if self._term is not None and (until is None or self.round < until):
+            self._hurry(self._term)
         words, self._words = self._words, []
         return words, decisions
+
+    def _hurry(self, term: int) -> None:
+        """Judge what mending gateways have so far. If that needs a pass, an Ask for nothing new tells them.
+
+        A query for that set of readings would be wasted if their repairs added to it. In a fleet the others
+        are asked at once, and they with them.
+        """
+        this, heard = self._round, self._heard
+        if (
+            not this.interim
+            or self._roster.gateways > FEW_GATEWAYS
+            or this.queries
+            or self._up - heard.keys()
+        ):
+            return
+        this.interim, reports = False, self._sound()
+        queries = self._opening([report.answer.queries for report in reports.values()])
+        if (evaluation := this.evaluator.evaluate(queries, reports)) and not evaluation.decided:
+            slot = self._next_slot()
+            for gateway, answer in evaluation.answers.items():
+                if answer.mending and gateway in self._up:
+                    self._words.append((gateway, slot, Ask(this.number, term, answer.queries)))
 
     def _go_to(self, number: int) -> None:
         self._judged += self._heard.values()

@@ -13,8 +13,12 @@ from harness.sites import random_site
 from oddspan.mesh.collect.members import Members
 from oddspan.mesh.collect.reports import Label, Question, Report
 from oddspan.mesh.collect.values import Kinds
+from oddspan.mesh.gateway.collector import Collector
+from oddspan.mesh.mac import detours
+from oddspan.mesh.planner.escorts import late_call
 from oddspan.mesh.planner.trunk import Traffic
 from oddspan.mesh.routes import Route, SensorCluster
+from oddspan.mesh.timetable import Timetable
 
 LOADED = 44, 48
 """Rounds of a measured schedule."""
@@ -63,6 +67,30 @@ def test_an_aggregator_whose_summaries_fill_its_memory_still_answers_again_for_w
     (report,) = from_child([1], call, b"few", earlier=((plan.name, (b"left" * 250,)),))
     assert report.earlier == ((plan.name, (b"own " + b"left" * 250,)),)
     assert members.known_bytes <= 2000
+
+
+def test_an_aggregator_with_long_summaries_gives_all_its_answers_to_a_receiver_beyond_its_parent():
+    members, plan, call = Members(Kinds(1)), Question((0, 0, 0), [b"plan"]), Question((0, 0, 1), [b"pull"])
+    members.digest = Mock(summaries=lambda kept, queries, parts: (b"own " + parts[0][0],))
+    members.open(Route((0, 0), cluster=SensorCluster(0, frozenset())))
+    label = Label((0, 0), frozenset([1]), frozenset(), frozenset())
+    for question, summary in (plan, b"whole" * 220), (call, b"few"):
+        members.note(reports := [Report(label, question.name, (summary,))])
+        answer = members.answer(question, reports)
+    assert members.in_full(answer)[0].earlier == ((plan.name, (b"own " + b"whole" * 220,)),)
+
+
+def test_under_fades_a_verdict_that_needs_a_call_awaits_no_branch_beyond_the_escorts_watches(tmp_path):
+    deck, calls, ask = LoadedDeck(tmp_path, 60, [36], loss=0.02, seed=0), {}, Collector.ask
+
+    def noted(collector, *arguments):
+        calls.setdefault(collector._link.round, collector._link.now)
+        return ask(collector, *arguments)
+
+    with patch.object(Traffic, "fading", True), patch.object(Collector, "ask", noted):
+        assert played(deck.site, *deck.cut(50, 36, 0)).decisions[36].status == "partial"
+    timetable = Timetable.of(deck.site.round_slots, deck.site.extent)
+    assert calls[36] < late_call(timetable) + 3 * detours.period(timetable) < timetable.downlink
 
 
 def test_under_fades_the_search_for_a_lost_branch_leaves_the_verdicts_call_its_time(tmp_path):

@@ -127,6 +127,13 @@ class Collector:
         return 3 * detours.period(self._link.timetable) * self.traffic.fading
 
     @property
+    def guarded_until(self) -> int:
+        """Where links fade, a later call would find the escorts asleep, and one fade would end it."""
+        timetable = self._link.timetable
+        fading = escorts.late_call(timetable) + 2 * detours.period(timetable)
+        return fading if self.traffic.fading else self.deadline
+
+    @property
     def detoured(self) -> set[int]:
         return {node for topic, node in self.cargo.notes if topic == Topic.DETOURED}
 
