@@ -4,7 +4,6 @@ from unittest.mock import Mock, patch
 
 import pytest
 
-from harness.known import known_issue, symptom
 from harness.mesh.decks import LoadedDeck
 from harness.mesh.lost_branches import FAULTS, round_with_a_lost_branch
 from harness.mesh.trunks import installed, no_new_schedule
@@ -31,11 +30,9 @@ def test_a_round_that_loses_a_branch_between_two_passes_is_exact_over_the_rest(t
     assert unreached(decision) <= branch
 
 
-@known_issue("where calls are rare, the escorts sleep from the standing pass on")
 def test_a_hop_that_breaks_between_two_passes_costs_no_reading(tmp_path):
     decision, _ = round_with_a_lost_branch(tmp_path, FAULTS.index("cut"))
-    with symptom():
-        assert not unreached(decision)
+    assert not unreached(decision)
 
 
 @pytest.mark.parametrize("second", [17, 19, 21])

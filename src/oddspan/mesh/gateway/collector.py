@@ -493,15 +493,12 @@ class Collector:
     def patience(self, slots: int, unheard: bool) -> int:
         """For a pass of so many: the time for its retries, and for a detour to be woken and to serve.
 
-        Where no escort watches for calls, and none has served the standing pass, no detour could.
-        Whatever has delayed that pass will likely delay the call and its answers too, unless it was the wait
-        for the `unheard`.
+        Whatever has delayed the standing pass will likely delay the call and its answers too, unless it was
+        the wait for the `unheard`.
         """
         link, timetable = self._link, self._link.timetable
-        has_served = self.detoured or 2 * self._lateness > detours.period(timetable)
-        is_guarded = has_served or self.traffic.calling or self._routes[link.node].schedule[1] < 0
         asleep = max(0, escorts.late_call(timetable) - link.now)
-        detour = (asleep + 2 * detours.period(timetable)) * bool(link.detours and is_guarded)
+        detour = (asleep + 2 * detours.period(timetable)) * bool(link.detours)
         return max(slots // 4, detour) + 2 * self._lateness * (not unheard)
 
     @property

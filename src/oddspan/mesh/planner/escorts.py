@@ -54,8 +54,10 @@ class _Watches(NamedTuple):
     answer: Sequence[int] = ()
 
 
-_CALM: Final = _Watches((0, 3, 9))
-"""A call mostly finds its detour awake since the standing pass."""
+_CALM: Final = _Watches((0, 3, 9), (1,))
+"""A detour that has carried the call stays awake for the answer."""
+_CALM_SKIP: Final = _Watches((0, 3, 9))
+"""Three breaks in four are of a link, and these detours have most of the escorts."""
 _CALLING: Final = _Watches((0, 3, 9), (0, 1), (0,))
 _FADING: Final = _Watches(
     (0, 1, 2, 3, 5, 7, 9, 12, 15), (0, 1, 2, 4, 6, 9, 12, 14), (0, 1, 2, 3, 5, 7, 9, 12)
@@ -199,8 +201,10 @@ def _later(
     """All of an escort's watches in one direction, from its first."""
     if calling:
         watches = _FADING_AND_CALLING if fading else _CALLING
+    elif fading:
+        watches = _FADING_SKIP if skips else _FADING
     else:
-        watches = _CALM if not fading else _FADING_SKIP if skips else _FADING
+        watches = _CALM_SKIP if skips else _CALM
     step, stride = watch_step(timetable), period(timetable)
     late = -((timetable.backups.stop - call_due(late_call(timetable), span)) // stride) if upward else 0
     early = late - (late_call(timetable) - timetable.trunk_end) // stride * eager
