@@ -146,6 +146,15 @@ def test_a_mend_spares_a_sensor_that_a_relay_s_work_would_make_one_of_the_worst_
     assert repairs.reattach(graph, tries, excess, roles, node, [graph.root], [top])[node].parent == fresh
 
 
+def test_all_near_the_worst_off_are_thrifty_however_many_they_are(graph):
+    wear, alive, dear = Wear(graph), np.ones(graph.size, bool), range(0, graph.root, 4)
+    wear.mean_uc[dear] += 300
+    givens = PlannerInputs(Estimates(graph).tries(), alive, ~alive, trunk.Traffic(), {}, 0)
+    routes = finish(draft(graph, wear, givens)).routes
+    assert all(routes[node].backup.thrifty for node in dear)
+    assert sum(each.backup.thrifty for each in routes.values()) < graph.size / 2
+
+
 def test_watches_for_fades_that_end_before_their_schedule_starts_are_taken_back(graph):
     alive = np.ones(graph.size, bool)
     givens = PlannerInputs(Estimates(graph).tries(), alive, ~alive, trunk.Traffic(), {}, 0)

@@ -32,6 +32,8 @@ _RESTING_PART: Final = 40
 """The dearest sensor in so many, if it has no children, helps only those that have no other helper."""
 _THRIFTY_PART: Final = 20
 """The dearest sensor in so many is thrifty, and so is the trunk."""
+_THRIFTY_EXCESS: Final = -4.0
+"""So is any from this price on. Where duties are light, all with dear readings are among the worst off."""
 _LEAST_FAILING: Final = 0.002
 """Links and parents die, and an orphan is adopted only after two rounds."""
 _LASTING_PART: Final = 0.2
@@ -98,7 +100,9 @@ def choose(
             for each in above
         )
         backups[node] = backups[node]._replace(ways=tuple(ways))
-    for node in {*np.argsort(-excess, kind="stable")[: graph.size // _THRIFTY_PART].tolist(), *tree}:
+    dearest = np.argsort(-excess, kind="stable")
+    thrifty = max(graph.size // _THRIFTY_PART, np.count_nonzero(excess > _THRIFTY_EXCESS))
+    for node in {*dearest[:thrifty].tolist(), *tree}:
         backups[node] = backups[node]._replace(thrifty=node in tree or not doubted)
     return backups, IDLE_LISTEN_UC * len(THRIFTY_SWEEPS) * np.array([each.width for each in backups], float)
 
