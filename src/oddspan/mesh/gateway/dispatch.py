@@ -84,7 +84,8 @@ class DownlinkDispatch:
         if engaged is not None:
             early = 1.0 * ~stages(graph, np.array(self._ranks), tries, engaged)[1]
         noise = _NOISE * np.random.default_rng(number // _STEADY_ROUNDS).random(graph.size)
-        worn = np.logaddexp(0, GENTLE * wear.outlook() - _SPARED_EXCESS)
+        sparing = GENTLE * wear.sparing()
+        worn = np.logaddexp(0, GENTLE * wear.outlook() - sparing - _SPARED_EXCESS)
         penalty = _WORN_HOPS * worn.clip(0, _STEEP_FOLDS) + noise
         # A gateway's few neighbours may all lie beyond that. Until the first rehearsal it is only a guess.
         penalty += (worn - _STEEP_FOLDS).clip(0, 2 * _STEEP_FOLDS) * np.isfinite(wear.ahead)
@@ -94,7 +95,7 @@ class DownlinkDispatch:
         awaited = np.full(graph.size, -1)
         awaited[[graph.positions[node] for node in senders]] = list(senders.values())
         rival = (awaited[graph.heads] >= 0) & (awaited[graph.heads] != graph.nodes[graph.tails])
-        self._costs += blocked + _ROUND_HOPS * early + _RIVAL_HOPS * rival
+        self._costs += sparing[graph.tails] + blocked + _ROUND_HOPS * early + _RIVAL_HOPS * rival
         self._carried: dict[int, int] = {}
         self.senders: dict[int, int] = {}
         """From whom each sensor on the ways gets its parcel."""

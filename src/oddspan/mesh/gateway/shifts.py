@@ -435,6 +435,8 @@ class Shifts:
         lost = sum(number - since < AWAY_ROUNDS for since in missing.values())
         if too_many or (most_heard and (strained + lost) * part <= size):
             self._strained_rounds = self._strained_rounds + 1 if too_many else 0
+        is_measured = ledger.current.name[1] >= 0
+        self.wear.is_calm = is_measured and not traffic.fading and (strained + lost) * part <= size
         if not ledger.coming and self._leaves_many_out(missing):
             self._strained_rounds = _STRAINED_ROUNDS
         if self._finds_a_cut(number, missing) or (most_heard and self._is_overtaken(number, missing)):

@@ -277,7 +277,7 @@ class Upkeep:
             routes = {n for n in routes & mends if ledger.current.routes[n].schedule == shifts.latest.name}
         if absences.since and not (hurried or rushing):
             aggregators = {node for node, route in ledger.current.routes.items() if route.cluster}
-            excess, rousing = GENTLE * shifts.wear.excess(), bool(waiting and ledger.adopted_meshes)
+            excess, rousing = GENTLE * shifts.wear.outlook(), bool(waiting and ledger.adopted_meshes)
             invites = dict(absences.invites(link.round, shifts.tries, excess, aggregators, rousing))
         invites = (
             absences.knocks(link.round) | self._charge.borders.invites(link.round, absences.since) | invites

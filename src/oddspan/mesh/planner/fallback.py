@@ -21,6 +21,10 @@ _SWEEP_HOPS: Final = 2.5
 _WEAR_HOPS: Final = 1.0
 _SPARED_EXCESS: Final = 1.0
 """From this price on, each e-fold of a way's price counts as so many hops."""
+_SPARING_PART: Final = 0.3
+"""Of the hops by which an errand spares the worst off. A load has few sweeps, so it needs better links."""
+_LEADER_SENSORS: Final = 120
+"""A sender that leads fewer spares them that much less. It brings little, and a hub has hundreds of those."""
 _WORST_HOPS: Final = 15
 """A way is left out if it costs so much more than the best."""
 _MOST_STEPS: Final = 32
@@ -33,20 +37,25 @@ _SETTLED_SENSORS: Final = 60
 """Or half of that, if so many sensors' best ways lead through their sender, and less for more."""
 
 
-def choose(graph: Graph, tries: Floats, excess: Floats, held: dict[int, Fallback]) -> dict[int, Fallback]:
-    """By address. `held` are those in use."""
+def choose(
+    graph: Graph, tries: Floats, excess: Floats, held: dict[int, Fallback], sparing: Floats | None = None
+) -> dict[int, Fallback]:
+    """By address. `held` are those in use. `sparing` is in hops, by position."""
     timetable = graph.timetable
     cell = (timetable.fallback.span * (1 - graph.ranks / timetable.ranks)).astype(int)
     gap = min(_LEAST_GAP_SLOTS, timetable.fallback.span * 8 // timetable.ranks)
     early = (cell[graph.heads] - cell[graph.tails] < gap) & (graph.heads != graph.root)
     hop = tries**2 + _SWEEP_HOPS * early + _WEAR_HOPS * np.logaddexp(0, excess - _SPARED_EXCESS)[graph.heads]
+    firsts = (held[node].ways[:1] if node in held else () for node in graph.addresses)
+    former = np.array([graph.positions.get(own[0].node, -1) if own else -1 for own in firsts])
+    if sparing is not None:
+        leading = (_led(former) / _LEADER_SENSORS).clip(max=1)
+        hop += _SPARING_PART * leading[graph.tails] * sparing[graph.heads]
     distances, parents = graph.search(hop[graph.reverse], graph.root)
     costs = hop + distances[graph.heads]
     escapes = _escapes(graph, parents.clip(-1), hop, costs)
     order = np.lexsort((costs, graph.tails))
     heads, sorted_costs, starts = graph.heads[order].tolist(), costs[order].tolist(), graph.starts.tolist()
-    firsts = (held[node].ways[:1] if node in held else () for node in graph.addresses)
-    former = np.array([graph.positions.get(own[0].node, -1) if own else -1 for own in firsts])
     led = np.maximum(_led(former), _led(parents))
     ways, settled = {}, (_SETTLED_HOPS / (1 + led / _SETTLED_SENSORS)).tolist()
     for at, node in enumerate(graph.addresses[:-1]):

@@ -3,6 +3,9 @@
 A price rises e-fold with every `PRICE_UC` of charge, so a schedule spares whoever is nearest to being the
 worst off. Charge is remembered for about a day, so the next schedule gives the heavy roles to others. Between
 two of a sensor's own reports, the gateway reckons with what it has asked of it.
+
+Parcels, detours, the fallback, mends and invites are *errands*. They weigh a price only gently, and so would
+stay with whoever has the best links, however worn. So in a calm mesh they all *spare* the very worst off.
 """
 
 from copy import copy
@@ -20,6 +23,12 @@ _MOST_FOLDS: Final = 70
 GENTLE: Final = PRICE_UC / 35
 """Ways for parcels, mends, backups, detours and the fallback weigh only this part of a price's logarithm.
 They carry less or not for long, and a sure way matters more."""
+_SPARING_HOPS: Final = 25
+"""An errand goes so much further to spare the very worst-off sensor. A link of over three tries is dearer."""
+_SPARING_UC: Final = 50
+"""And e times less far for one that spends so much less."""
+_SPARED_EXCESS: Final = 5
+"""The very worst-off is taken to have at least this, as below it many spend alike."""
 SHIFT_ROUNDS: Final = 360
 """The longest that a schedule serves."""
 USUAL_SHIFT_ROUNDS: Final = 240
@@ -71,6 +80,8 @@ class Wear:
         """As `excess`: the highest that the last rehearsal has foreseen. Its copies share this."""
         self._downlink_uc, self._rounds = np.zeros(graph.size), 0
         """What each has spent on parcels, and in how many rounds."""
+        self.is_calm = False
+        """Whether the mesh is. Else links may be far worse than they seem, and the surest way comes first."""
 
     def serve(self, load_uc: Floats, rounds: int) -> None:
         """A schedule has asked this of each sensor, in each of so many rounds."""
@@ -101,9 +112,18 @@ class Wear:
         return bool(np.any(worst_off[:-1] & (used_uc > rations_uc[:-1] * self._batteries)))
 
     def outlook(self) -> Floats:
-        """The logarithm of the highest price that each node has, or is foreseen to reach."""
-        highest: Floats = np.maximum(self.excess(), self.ahead)
+        """As `excess`, for an errand: the highest that each has or is foreseen to reach, and `sparing`."""
+        highest: Floats = np.maximum(self.excess(), self.ahead) + self.sparing()
         return highest
+
+    def sparing(self) -> Floats:
+        """What an errand adds to `excess`. It goes by the meters, since no rehearsal foresees errands."""
+        if not self.is_calm:
+            return np.zeros(len(self.mean_uc))
+        excess = self.excess()
+        less_uc = (max(excess.max(), _SPARED_EXCESS) - excess) * PRICE_UC
+        added: Floats = _SPARING_HOPS / GENTLE * np.exp(-less_uc / _SPARING_UC)
+        return added
 
     def excess(self) -> Floats:
         """The logarithm of each node's price."""
