@@ -361,7 +361,8 @@ class Sensor:
         if not carrier.relay.is_called:
             taken |= yield from self._fall_back(state in TAKING and not forsaken)
         self._note_bypass(taken)
-        if (role or carrier.relay.is_fed) and (outcome := (yield from self._serve_calls(role, forsaken))):
+        awaits_calls = role or carrier.relay.is_fed
+        if awaits_calls and (outcome := (yield from self._serve_calls(role, forsaken, delivered))):
             return self._uncalled_outcome() if outcome is Outcome.NO_CALL and delivered else outcome
         if self._is_cut_off(cargo) or self._misses_its_gateway(cargo):
             return Outcome.TOLD_TO_REST
@@ -414,13 +415,15 @@ class Sensor:
         unwanted = self.link.node in self._kinds.sensors(cargo.values)
         return silent and unwanted and seat is not None and Neighbour(seat.parent, 0) in ways
 
-    def _serve_calls(self, role: TrunkRole | None, forsaken: bool) -> Steps[Outcome | None]:
+    def _serve_calls(self, role: TrunkRole | None, forsaken: bool, delivered: bool) -> Steps[Outcome | None]:
         """Returns the round's outcome, if it is an aggregator."""
         link, held, relay = self.link, self.held, self._carrier.relay
         lead = role.lead if role else held.fallback.rank * _CALL_HOP_SLOTS // RING_RANKS
-        # One that scans must be free in time for the wake-ups. Any other stays for a late call.
+        # One that scans must be free in time for the wake-ups. Any other stays for a late call, and so does
+        # one whose parent has taken its report. It would else miss the late calls because it has missed some.
         calm = self.standing.state is SensorState.ATTACHED
         hopeful = self._is_on_a_long_trunk() or (calm and self._uncalled < _SILENT_GATEWAY_ROUNDS)
+        hopeful |= role is not None and delivered and self.standing.state in TAKING
         stays = self._open_downlink() and hopeful
         if link.in_census:
             stays, link.tasks = False, (*link.tasks, Probing(link))
