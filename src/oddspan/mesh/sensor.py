@@ -49,8 +49,10 @@ from oddspan.mesh.states import (
     SensorStateMachine,
 )
 from oddspan.mesh.timetable import (
+    CALM_SWEEPS,
     CENSUS_ROUNDS,
     HELPERS_LANE,
+    MOST_SWEEPS,
     RECOUNT_PERIOD,
     RING_RANKS,
     TRAIN_LANES,
@@ -457,7 +459,7 @@ class Sensor:
         if sweeps and planned and not planned[0].rank and not carrier.cargo:
             sweeps = yield from self._sweeper.hear_lack(planned[0].node, sweeps)
         if not carrier.cargo:  # Readings go first.
-            self._forwarder.retry_in_fallback()
+            self._forwarder.retry_in_fallback(MOST_SWEEPS if self.held.route.backup.fading else CALM_SWEEPS)
             opened = min(sweeps, self._sweeper.sweeps(self.held.route))
             if not (messages := (yield from link.receive(self._fallback_cells(opened)))):
                 return False

@@ -3,12 +3,21 @@
 from itertools import pairwise
 from unittest.mock import patch
 
-from harness.mesh.trunks import no_new_schedule
+import pytest
+
+from harness.mesh.trunks import (
+    long_strip,
+    no_new_schedule,
+)
 from harness.scenes import played, unreached
 from harness.sites import random_readings, write_site
 from oddspan.mesh.collect.trunk import Offers
+from oddspan.mesh.downlink import Forwarder, Heading, Parcel
 from oddspan.mesh.mac.hopping import beats_of
+from oddspan.mesh.mac.link import Link
+from oddspan.mesh.routes import UNDECIDED, Neighbour
 from oddspan.mesh.states import SensorState
+from oddspan.mesh.timetable import CALM_SWEEPS, MOST_SWEEPS, Timetable
 
 
 def test_aggregators_that_have_missed_several_calls_still_hear_a_late_one(tmp_path, firmware):
@@ -26,3 +35,15 @@ def test_aggregators_that_have_missed_several_calls_still_hear_a_late_one(tmp_pa
     assert firmware[10].held.route.cluster
     assert {firmware[node].standing.state for node in range(20)} == {SensorState.ATTACHED}
     assert not any(map(unreached, decisions))
+
+
+@pytest.mark.parametrize(("sweeps", "tries"), [(CALM_SWEEPS, 1), (MOST_SWEEPS, 4)])
+def test_a_stuck_parcel_is_tried_in_every_second_sweep_that_is_open(tmp_path, sweeps, tries):
+    site = long_strip(tmp_path, 1)
+    link = Link(1, timetable := Timetable.of(site.round_slots, site.extent))
+    forwarder = Forwarder(link, 32, lambda *_: [])
+    forwarder.add(Heading((0, 0), UNDECIDED), [Parcel(Neighbour(2, 64), b"update", [])])
+    link.enter(2 * site.round_slots)
+    forwarder.open(32)
+    forwarder.retry_in_fallback(sweeps)
+    assert len({*forwarder.outgoing[0].slots} & {*timetable.fallback_cells(64, MOST_SWEEPS)}) == tries
