@@ -3,18 +3,23 @@
 from itertools import pairwise
 from unittest.mock import patch
 
+import numpy as np
 import pytest
+from scipy.special import expit, logit
 
 from harness.mesh.trunks import (
     long_strip,
     no_new_schedule,
 )
 from harness.scenes import played, unreached
-from harness.sites import random_readings, write_site
+from harness.sites import random_readings, site_with_hubs, write_site
+from oddspan.mesh.census import GRADES
 from oddspan.mesh.collect.trunk import Offers
 from oddspan.mesh.downlink import Forwarder, Heading, Parcel
 from oddspan.mesh.mac.hopping import beats_of
 from oddspan.mesh.mac.link import Link
+from oddspan.mesh.planner.estimates import Estimates
+from oddspan.mesh.planner.graph import Graph
 from oddspan.mesh.routes import UNDECIDED, Neighbour
 from oddspan.mesh.states import SensorState
 from oddspan.mesh.timetable import CALM_SWEEPS, MOST_SWEEPS, Timetable
@@ -35,6 +40,30 @@ def test_aggregators_that_have_missed_several_calls_still_hear_a_late_one(tmp_pa
     assert firmware[10].held.route.cluster
     assert {firmware[node].standing.state for node in range(20)} == {SensorState.ATTACHED}
     assert not any(map(unreached, decisions))
+
+
+def believed(graph, *censuses):
+    """The losses after these, each of which is given as the true losses at its time."""
+    estimates = Estimates(graph)
+    for seed, true_loss in censuses:
+        lost = np.random.default_rng(seed).binomial(16, true_loss)
+        grades = abs(lost[:, None] - GRADES).argmin(axis=1)
+        for at in range(graph.size):
+            estimates.note_census(at, 16, grades[graph.reverse[graph.edges(at)]].tolist())
+        estimates.discount_the_past()
+    return estimates.loss()
+
+
+@pytest.mark.parametrize(("sag", "wander", "most"), [(0, 0, 0.7), (0, 1, 1.4), (1.8, 0, 1.4)])
+def test_earlier_censuses_help_while_links_stay_and_do_not_hide_their_change(tmp_path, sag, wander, most):
+    site, rng = site_with_hubs(tmp_path, 300, 1), np.random.default_rng(0)
+    graph = Graph(site.survey(0), Timetable.of(site.round_slots, site.extent))
+    steps = rng.normal(0, 1, (2, len(graph.heads)))
+    steps = np.where(graph.tails < graph.heads, steps, steps[:, graph.reverse])
+    before = expit(logit(graph.surveyed) + steps[0])
+    now = expit(logit(before) + sag + wander * steps[1])
+    with_the_past, alone = believed(graph, (1, before), (2, before), (3, now)), believed(graph, (3, now))
+    assert np.mean((with_the_past - now) ** 2) < most * np.mean((alone - now) ** 2)
 
 
 @pytest.mark.parametrize(("sweeps", "tries"), [(CALM_SWEEPS, 1), (MOST_SWEEPS, 4)])

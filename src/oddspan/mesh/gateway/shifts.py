@@ -40,7 +40,7 @@ from oddspan.mesh.routes import (
     notice_of,
     row_of,
 )
-from oddspan.mesh.timetable import CENSUS_ROUNDS, RECOUNT_PERIOD
+from oddspan.mesh.timetable import CENSUS_ROUNDS, RECOUNT_PERIOD, last_census
 
 _PLANNING_STEPS: Final = 24
 """In one round: about half a second, for 6,000 sensors."""
@@ -247,6 +247,8 @@ class Shifts:
         self._strained_rounds, self._lapses = 0, np.zeros(graph.size)
         self._dropouts, self.penalties = Dropouts(graph), Penalties(graph)
         self.cuts = Cuts(graph)
+        self._weighed = 0
+        """The first round of the last census that has been held against the earlier ones."""
         self.wayless: set[int] = set()
         """The sensors whose ways in the fallback were all poor when it last planned."""
         self._given_up: set[int] = set()
@@ -418,6 +420,7 @@ class Shifts:
         are another gateway's, and need the present schedule until they have that one's.
         """
         ledger, size = self.ledger, self.graph.size
+        self._weigh_census(number)
         part = _FADING_STRAINED_PART if traffic.fading else _STRAINED_PART
         too_many = strained * part > size
         # A child whose link to it is dead keeps taking it for absent, and going to rest.
@@ -444,9 +447,10 @@ class Shifts:
             self._planning = self._plan(number, missing, traffic)
         self._dropouts.close_round(missing)
         bypassed = ledger.census < self.cuts.found < ledger.current.start
-        if most_heard and (bypassed or (self._is_due(number) and self._lacks_a_census)):
+        is_unmeasured = bypassed or (self._is_due(number) and self._lacks_a_census)
+        if most_heard and is_unmeasured:
             self._order_census(number)
-        elif traffic.fading:  # A census would only measure the weather.
+        elif traffic.fading:  # Sensors then drop out though the links are as measured.
             self._dropouts.forget()
         elif self._doubts_its_links(number, strained * (len(missing) * _BROKEN_PART < size), missing):
             if self._left_out(missing):  # That explains it.
@@ -476,6 +480,16 @@ class Shifts:
             if len(owing) <= bearable and coming.harm(owing) <= bearable and ripe:
                 coming.start, self.undeposited = number + _NOTICE_ROUNDS, True
                 ledger.unplanned = {node for node, route in coming.routes.items() if route.cluster}
+
+    def _weigh_census(self, number: int) -> None:
+        first = last_census(max(0, number - CENSUS_ROUNDS - self.graph.report_rounds), self.ledger.census)
+        if first > self._weighed:
+            self.estimates.discount_the_past()
+            self.tries, self._weighed = self.estimates.tries(), first
+
+    def _may_order(self, number: int) -> bool:
+        """A census."""
+        return not (self._planning or self.resurveyed or number <= max(self.not_before, self._reported))
 
     def _finds_a_cut(self, number: int, missing: dict[int, int]) -> bool:
         """Not while another schedule is about to start."""
@@ -553,7 +567,7 @@ class Shifts:
         """Not while a new schedule is about to have its chance."""
         coming = self.ledger.coming
         is_near = coming and (coming.start != UNDECIDED or number < coming.name[1] + 2 * self._lead)
-        if self._planning or self.resurveyed or number <= max(self.not_before, self._reported):
+        if not self._may_order(number):
             return False
         if is_near:
             return self._is_blocked(number, missing) and self._dropouts.ask_for_a_census(number, True)
