@@ -8,8 +8,12 @@ import pytest
 from scipy.special import expit, logit
 
 from harness.mesh.trunks import (
+    busiest_aggregator,
+    cut,
+    installed,
     long_strip,
     no_new_schedule,
+    schedule_of,
 )
 from harness.scenes import played, unreached
 from harness.sites import random_readings, site_with_hubs, write_site
@@ -20,6 +24,7 @@ from oddspan.mesh.mac.hopping import beats_of
 from oddspan.mesh.mac.link import Link
 from oddspan.mesh.planner.estimates import Estimates
 from oddspan.mesh.planner.graph import Graph
+from oddspan.mesh.planner.trunk import Traffic
 from oddspan.mesh.routes import UNDECIDED, Neighbour
 from oddspan.mesh.states import SensorState
 from oddspan.mesh.timetable import CALM_SWEEPS, MOST_SWEEPS, Timetable
@@ -76,3 +81,18 @@ def test_a_stuck_parcel_is_tried_in_every_second_sweep_that_is_open(tmp_path, sw
     forwarder.open(32)
     forwarder.retry_in_fallback(sweeps)
     assert len({*forwarder.outgoing[0].slots} & {*timetable.fallback_cells(64, MOST_SWEEPS)}) == tries
+
+
+@pytest.mark.parametrize(("rounds", "moved"), [(12, False), (40, True)])
+def test_where_links_fade_only_a_long_break_moves_a_hop_onto_poor_links(tmp_path, firmware, rounds, moved):
+    site = long_strip(tmp_path, rounds)
+    child = busiest_aggregator(routes := installed(site))
+    parent = routes[child].role.parent
+    with (
+        no_new_schedule(),
+        patch.object(Traffic, "fading", True),
+        patch.object(Estimates, "loss", lambda own: np.full(own.counts.shape[1], 0.2)),
+    ):
+        played(site, cut(site, 5, child, parent))
+    now = schedule_of(firmware).routes
+    assert any(now[node].role and not routes[node].role for node in routes) == moved
