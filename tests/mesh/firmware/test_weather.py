@@ -8,6 +8,7 @@ import pytest
 from scipy.special import expit, logit
 
 from harness.mesh.trunks import (
+    SENSORS,
     busiest_aggregator,
     cut,
     installed,
@@ -96,3 +97,17 @@ def test_where_links_fade_only_a_long_break_moves_a_hop_onto_poor_links(tmp_path
         played(site, cut(site, 5, child, parent))
     now = schedule_of(firmware).routes
     assert any(now[node].role and not routes[node].role for node in routes) == moved
+
+
+def test_no_escort_is_sent_more_watches_while_a_schedule_is_on_its_way_over_fading_links(tmp_path, firmware):
+    def note(decision):
+        if coming := firmware[SENSORS].shifts.ledger.coming:
+            watches.append(sum(len(each.watches) for each in coming.routes.values()))
+        collector = firmware[SENSORS].collector
+        collector.traffic = collector.traffic._replace(passes=3 if len(watches) > 2 else 1)
+
+    watches = []
+    with patch.object(Traffic, "fading", True):
+        played(long_strip(tmp_path, 20, loss=0), on_decision=note)
+    assert len(watches) > 6
+    assert watches[-1] == watches[1]

@@ -262,6 +262,8 @@ class Mends:
 
     def _guard(self, absent: Mapping[int, int], traffic: Traffic) -> None:
         shifts, routes = self._shifts, self._routes
+        if traffic.fading and shifts.ledger.coming:  # More watches for every escort would hold that up.
+            traffic = traffic._replace(passes=1)
         gone = self._gone(absent)
         lost = {node for node in gone & routes.keys() if routes[node].watches}
         lost |= {node for node in gone & routes.keys() if routes[node].role and not routes[node].detours}
