@@ -16,11 +16,12 @@ from harness.mesh.trunks import (
     no_new_schedule,
     schedule_of,
 )
-from harness.scenes import played, unreached
+from harness.scenes import event, played, unreached
 from harness.sites import random_readings, site_with_hubs, write_site
 from oddspan.mesh.census import GRADES
 from oddspan.mesh.collect.trunk import Offers
 from oddspan.mesh.downlink import Forwarder, Heading, Parcel
+from oddspan.mesh.gateway.weather import WeatherWatch
 from oddspan.mesh.mac.hopping import beats_of
 from oddspan.mesh.mac.link import Link
 from oddspan.mesh.planner.estimates import Estimates
@@ -70,6 +71,40 @@ def test_earlier_censuses_help_while_links_stay_and_do_not_hide_their_change(tmp
     now = expit(logit(before) + sag + wander * steps[1])
     with_the_past, alone = believed(graph, (1, before), (2, before), (3, now)), believed(graph, (3, now))
     assert np.mean((with_the_past - now) ** 2) < most * np.mean((alone - now) ** 2)
+
+
+@pytest.mark.parametrize(
+    ("usual", "spell", "rounds", "worsened"),
+    [(3, 7, 20, True), (0, 5, 20, True), (3, 30, 8, False), (7, 8, 99, False), (0, 1, 99, False)],
+)
+def test_only_a_lasting_rise_in_failing_hops_counts_as_worse_weather(usual, spell, rounds, worsened):
+    weather = WeatherWatch()
+    for failed in [usual] * 100 + [spell] * rounds:
+        weather.close_round(failed, [0.1] * 50)
+    assert weather.has_worsened == worsened
+
+
+def test_links_that_fade_are_measured_again_once_they_have_weakened(tmp_path, firmware):
+    site = long_strip(tmp_path, 80, loss=0.03, burst_slots=300)
+    with patch("oddspan.mesh.gateway.weather._SCALE_ROUNDS", 24):
+        played(site, event(site, 60, 0, "link_loss", value=0.2))
+    assert firmware[SENSORS].shifts.ledger.census > 80
+
+
+def test_a_mend_that_shows_no_effect_is_sent_ever_more_rarely(tmp_path):
+    def deaf(sensor, *more):
+        if sensor.link.node != child:
+            mend(sensor, *more)
+
+    def watched(upkeep, node):
+        sent.update([upkeep._link.round] if node == child else [])
+        return pack(upkeep, node)
+
+    site, mend, pack, sent = long_strip(tmp_path, 36), Sensor._mend, Upkeep._mend, set()
+    child = busiest_aggregator(routes := installed(site))
+    with no_new_schedule(), patch.object(Sensor, "_mend", deaf), patch.object(Upkeep, "_mend", watched):
+        played(site, cut(site, 5, child, routes[child].role.parent))
+    assert 3 <= len(sent) <= 8
 
 
 @pytest.mark.parametrize(("sweeps", "tries"), [(CALM_SWEEPS, 1), (MOST_SWEEPS, 4)])

@@ -93,6 +93,8 @@ class Mends:
         roles = self._roles()
         through = self._aggregators.of(each for each in reports if each.stray is None)
         sound = set(repairs.tidy(roles, [self._gateway, *through]))
+        strayed = {each.stray for each in reports if each.stray is not None}
+        self._shifts.note_hops(self._aggregators.of(reports), strayed | detoured)
         dead = self._dead_aggregators(roles, absent)
         self._mend_breaks(reports, detoured, sound, self._unexplained(absent), traffic.fading)
         for node in dead:

@@ -21,6 +21,7 @@ from oddspan.mesh.gateway.dropouts import Dropouts
 from oddspan.mesh.gateway.logbook import Logbook
 from oddspan.mesh.gateway.median_collector import MedianLedger
 from oddspan.mesh.gateway.penalties import BLOCKED_HOPS, Penalties
+from oddspan.mesh.gateway.weather import WeatherWatch
 from oddspan.mesh.notes import SeatTrouble, receipt_for
 from oddspan.mesh.planner import fallback, schedule
 from oddspan.mesh.planner.estimates import Estimates
@@ -246,7 +247,7 @@ class Shifts:
         """Its latest schedule guards against fades or deaths. That is dear, so it ends with them."""
         self._strained_rounds, self._lapses = 0, np.zeros(graph.size)
         self._dropouts, self.penalties = Dropouts(graph), Penalties(graph)
-        self.cuts = Cuts(graph)
+        self.cuts, self._weather = Cuts(graph), WeatherWatch()
         self._weighed = 0
         """The first round of the last census that has been held against the earlier ones."""
         self.wayless: set[int] = set()
@@ -387,6 +388,17 @@ class Shifts:
             known = (sensors | aggregators) & current.routes.keys() & self.graph.positions.keys()
             ledger.owed |= {node for node in known if current.routes[node].schedule == current.name}
 
+    def note_hops(self, reported: Set[int], failed: Set[int]) -> None:
+        """Of the trunk: the nodes whose reports have come, and those that have needed another way."""
+        routes = self.ledger.current.routes
+        roles = (
+            (node, routes[node].role) for node in sorted(reported & routes.keys() - self.ledger.unmended)
+        )
+        hops = {node: self.graph.edges_to(node, [role.parent]) for node, role in roles if role}
+        if self.ledger.current.name[1] >= 0:
+            risks = [1 - 1 / float(self.tries[edge]) for edges in hops.values() for edge in edges]
+            self._weather.close_round(len(failed & hops.keys()), risks)
+
     def note_answers(self, helper: int, sensors: list[int], number: int) -> None:
         self.cuts.note_answers(edges := self.graph.edges_to(helper, sensors), number)
         self.estimates.note_sound(edges)
@@ -448,7 +460,7 @@ class Shifts:
         self._dropouts.close_round(missing)
         bypassed = ledger.census < self.cuts.found < ledger.current.start
         is_unmeasured = bypassed or (self._is_due(number) and self._lacks_a_census)
-        if most_heard and is_unmeasured:
+        if (most_heard and is_unmeasured) or self._is_outdated_by_weather(number):
             self._order_census(number)
         elif traffic.fading:  # Sensors then drop out though the links are as measured.
             self._dropouts.forget()
@@ -485,7 +497,12 @@ class Shifts:
         first = last_census(max(0, number - CENSUS_ROUNDS - self.graph.report_rounds), self.ledger.census)
         if first > self._weighed:
             self.estimates.discount_the_past()
-            self.tries, self._weighed = self.estimates.tries(), first
+            self.tries, self._weighed, self._weather = self.estimates.tries(), first, WeatherWatch()
+
+    def _is_outdated_by_weather(self, number: int) -> bool:
+        """Not while the first schedule from the last census is on its way. That may be the cure."""
+        is_near = self.notice or (self.ledger.coming and self.ledger.current.name[1] < self._weighed)
+        return self._weather.has_worsened and self._may_order(number) and not is_near
 
     def _may_order(self, number: int) -> bool:
         """A census."""
