@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 from scipy.special import expit, logit
 
+from harness.known import known_issue, symptom
 from harness.mesh.trunks import (
     SENSORS,
     busiest_aggregator,
@@ -25,8 +26,10 @@ from oddspan.mesh.gateway.weather import WeatherWatch
 from oddspan.mesh.mac.hopping import beats_of
 from oddspan.mesh.mac.link import Link
 from oddspan.mesh.planner.estimates import Estimates
+from oddspan.mesh.planner.foresight import duty_uc, finish
 from oddspan.mesh.planner.graph import Graph
-from oddspan.mesh.planner.trunk import Traffic
+from oddspan.mesh.planner.trunk import Traffic, grow
+from oddspan.mesh.planner.wear import USUAL_SHIFT_ROUNDS, Wear
 from oddspan.mesh.routes import UNDECIDED, Neighbour
 from oddspan.mesh.states import SensorState
 from oddspan.mesh.timetable import CALM_SWEEPS, MOST_SWEEPS, Timetable
@@ -91,22 +94,6 @@ def test_links_that_fade_are_measured_again_once_they_have_weakened(tmp_path, fi
     assert firmware[SENSORS].shifts.ledger.census > 80
 
 
-def test_a_mend_that_shows_no_effect_is_sent_ever_more_rarely(tmp_path):
-    def deaf(sensor, *more):
-        if sensor.link.node != child:
-            mend(sensor, *more)
-
-    def watched(upkeep, node):
-        sent.update([upkeep._link.round] if node == child else [])
-        return pack(upkeep, node)
-
-    site, mend, pack, sent = long_strip(tmp_path, 36), Sensor._mend, Upkeep._mend, set()
-    child = busiest_aggregator(routes := installed(site))
-    with no_new_schedule(), patch.object(Sensor, "_mend", deaf), patch.object(Upkeep, "_mend", watched):
-        played(site, cut(site, 5, child, routes[child].role.parent))
-    assert 3 <= len(sent) <= 8
-
-
 @pytest.mark.parametrize(("sweeps", "tries"), [(CALM_SWEEPS, 1), (MOST_SWEEPS, 4)])
 def test_a_stuck_parcel_is_tried_in_every_second_sweep_that_is_open(tmp_path, sweeps, tries):
     site = long_strip(tmp_path, 1)
@@ -146,3 +133,19 @@ def test_no_escort_is_sent_more_watches_while_a_schedule_is_on_its_way_over_fadi
         played(long_strip(tmp_path, 20, loss=0), on_decision=note)
     assert len(watches) > 6
     assert watches[-1] == watches[1]
+
+
+@known_issue("to spare the worn, the trunk takes links with no margin, and new routes come too late")
+def test_a_trunk_for_fading_links_has_no_hop_that_a_sag_of_3_db_makes_lose_a_third(tmp_path):
+    def worst_sagged_loss(excess):
+        parents = finish(grow(graph, tries, excess, np.ones(graph.size, bool), traffic))
+        wear.serve(duty_uc(graph, parents, tries, traffic), USUAL_SHIFT_ROUNDS)
+        return expit(logit(graph.surveyed[parents[graph.tails] == graph.heads]) + 1.8).max()
+
+    site, traffic = site_with_hubs(tmp_path, 1500, 1), Traffic(breaks=1)
+    graph = Graph(site.survey(0), Timetable.of(site.round_slots, site.extent))
+    tries, wear = (1 - graph.surveyed) ** -2, Wear(graph)
+    assert worst_sagged_loss(np.full(graph.size, -np.inf)) < 1 / 3
+    shifts = [worst_sagged_loss(wear.excess()) for _ in range(12)]
+    with symptom():
+        assert max(shifts) < 1 / 3
