@@ -379,9 +379,7 @@ def main():
     option("--months", type=float, default=1, help="between two reboots of a sensor")
     option("--kill-rounds", type=int, nargs=2, default=KILL_ROUNDS, metavar=("HOSTS", "LEADER"))
     option("--back-round", type=int, help="the killed hosts start again in it")
-    option(
-        "--revise-round", type=int, help="the site is revised after it, which must be before LEADER"
-    )
+    option("--revise-round", type=int, help="the site is revised after it, which must be before LEADER")
     option = command(host)
     option("--index", type=int, required=True)
     option("--data", type=Path, required=True)
