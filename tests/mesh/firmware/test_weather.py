@@ -135,6 +135,16 @@ def test_no_escort_is_sent_more_watches_while_a_schedule_is_on_its_way_over_fadi
     assert watches[-1] == watches[1]
 
 
+def test_a_region_that_misses_a_census_keeps_what_was_known_of_its_links(tmp_path, firmware):
+    played(long_strip(tmp_path, 14, loss=0))
+    shifts = firmware[SENSORS].shifts
+    probed, before = np.arange(shifts.graph.size) >= SENSORS // 2, shifts.estimates.counts[0].copy()
+    shifts._close_census(probed)
+    inner = ~probed[shifts.graph.tails] & ~probed[shifts.graph.heads]
+    assert before[inner].all()
+    assert (shifts.estimates.counts[0] == before)[inner].all()
+
+
 @known_issue("to spare the worn, the trunk takes links with no margin, and new routes come too late")
 def test_a_trunk_for_fading_links_has_no_hop_that_a_sag_of_3_db_makes_lose_a_third(tmp_path):
     def worst_sagged_loss(excess):

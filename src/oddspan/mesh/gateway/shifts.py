@@ -623,7 +623,8 @@ class Shifts:
         """It outdates all complaints. But the others may have sent no probes, so for them those count."""
         graph, counts = self.graph, self.estimates.counts
         unsuspected = self.penalties.by_edge(self.ledger.current.routes)[graph.reverse] < 1
-        counts[:2, ~probed[graph.tails] & unsuspected] = 0
+        # Only one that took part has counted their probes as lost. Elsewhere the earlier censuses stand.
+        counts[:2, ~probed[graph.tails] & probed[graph.heads] & unsuspected] = 0
         counts[2:4, (measured := probed[graph.tails] & probed[graph.heads])] = 0
         silent = measured & (counts[-1] == census.DEAD + 1)
         counts[1, silent] = counts[0, silent]  # What earlier censuses heard there is past.
