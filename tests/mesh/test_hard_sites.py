@@ -106,17 +106,31 @@ def test_a_gateways_outage_keeps_its_neighbour_under_a_fifth_of_raw(tmp_path):
 LATE_CALL = known_issue("on a wrong survey, a late call has no time for the installed trunk's detours")
 
 
-@LATE_CALL
-@rated("seed", range(40), symptoms=13)
-def test_a_gateways_outage_on_a_wrong_survey_costs_its_neighbours_under_one_sensor_in_a_hundred(
-    tmp_path, seed
-):
-    site = random_site(tmp_path, "strip", 1200, gateways=3, rounds=14, degree=16, seed=2)
+def lost_beside_an_outage(folder, seed):
+    """The largest share of the other two gateways' sensors that a round lacks."""
+    site = random_site(folder, "strip", 1200, gateways=3, rounds=14, degree=16, seed=2)
     events = wrong_survey(site) + power(site, [1201], 10, 3, "off")
     others = set(range(1200)) - set(site.share(3, 1).tolist())
     decisions = played(site, *events, seed=seed).decisions
+    return max(len(unreached(each) & others) for each in decisions[10:]) / len(others)
+
+
+@LATE_CALL
+@rated("seed", range(12), symptoms=6, further=range(12, 30))
+def test_a_gateways_outage_on_a_wrong_survey_costs_its_neighbours_under_one_sensor_in_a_hundred(
+    tmp_path, seed
+):
+    lost = lost_beside_an_outage(tmp_path, seed)
     with symptom():
-        assert max(len(unreached(each) & others) for each in decisions[10:]) <= len(others) // 100
+        assert lost <= 0.01
+
+
+@pytest.mark.parametrize("first", [12, 26])
+@rated("seed", range(14), misses=6)
+def test_a_gateways_outage_on_a_wrong_survey_usually_costs_its_neighbours_little(tmp_path, first, seed):
+    lost = lost_beside_an_outage(tmp_path, first + seed)
+    with usually():
+        assert lost <= 0.01
 
 
 @rated("seed", range(8), misses=3)

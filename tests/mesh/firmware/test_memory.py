@@ -10,7 +10,7 @@ from unittest.mock import patch
 import numpy as np
 import pytest
 
-from harness.chance import rated
+from harness.chance import rated, usually
 from harness.known import known_issue, symptom
 from harness.mesh.trunks import long_strip
 from harness.scenes import event, played, power, schedule_of, wrong_survey
@@ -159,15 +159,14 @@ def test_a_sensors_state_fits_on_poor_links_that_the_survey_got_wrong(tmp_path):
     assert 2000 < peak_bytes(site, *wrong_survey(site), rounds=6)[0] < LIMIT_BYTES
 
 
-LOST_BRANCH = known_issue("the installed schedule of a wrong survey now and then loses a branch")
-
-
-@LOST_BRANCH
-@rated("seed", range(24), symptoms=6, further=range(24, 36))
-def test_a_bridge_that_the_survey_got_wrong_is_covered_by_its_sixth_round(tmp_path, seed):
+@pytest.mark.parametrize("first", range(0, 24, 6))
+@rated("seed", range(6), misses=2)
+def test_a_bridge_that_the_survey_got_wrong_is_covered_by_its_sixth_round(tmp_path, first, seed):
+    """The installed schedule now and then loses a branch. Stricter tests show that known issue."""
     events = wrong_survey(site := bridge(tmp_path / "site"))
-    with symptom():
-        assert played(site, *events, rounds=6, seed=seed).decisions[-1].covered / site.sensors > 0.95
+    last = played(site, *events, rounds=6, seed=first + seed).decisions[-1]
+    with usually():
+        assert last.covered / site.sensors > 0.95
 
 
 @pytest.mark.parametrize("steps", [1, 3])
