@@ -6,8 +6,8 @@
 
 **Cause.** Unless the source declared a `header`, two guesses from names alone still counted: a lone copy in any other folder, and any further numbered file.
 
-**Fix.** Both are deleted. A copy lends its header only from within the file's own folder, and a numbered file counts as a copy only when the original has just lost its content. Other lines without a header are held.
+**Fix.** Both are deleted. A copy lends its header only from within the file's own folder, and a numbered file counts as a copy only when the original has just lost its content. Other lines without a header are held, and the warning says to set `header`.
 
 **Cost.** A feed that first starts after a rotation into a neighbouring folder holds the live file, if that has no header, until the source declares one. No test and none of 120 fresh seeds of `benchmarks.feed_trials` needed either guess.
 
-**Test.** `test_a_new_logger_s_headless_file_gets_no_header_from_another_s_copy`.
+**Test.** `test_a_new_logger_s_headless_file_gets_no_header_from_another_s_copy` and `test_a_headless_file_beside_a_lone_copy_is_held_until_its_header_is_declared`.

@@ -194,6 +194,17 @@ def test_a_new_logger_s_headless_file_gets_no_header_from_another_s_copy(begin, 
     assert found["H1"] == [601]
 
 
+def test_a_headless_file_beside_a_lone_copy_is_held_until_its_header_is_declared(begin, path, tmp_path):
+    source = f'[sources.piers]\npaths = "{path.parent}/**/*.csv*"\n'
+    bench, logger = begin(at=2, more=source)
+    write(bench, path.parent / "old/strain.csv.1", f"{NORTH}{logger.stamp(0)},601,600\n")
+    write(bench, path.parent / "new/strain.csv", f"{logger.stamp(1)},611,600\n")
+    assert by_sensor(bench)["H1"] == [601]
+    assert "under no header of their own; set header in site.toml's [sources.piers]" in bench.warning
+    bench.revise(wired_site(tmp_path / "revised", more=source + 'header = ["time", "H1", "H2"]'))
+    assert by_sensor(bench)["H1"] == [601, 611] and "kept" not in bench.warning
+
+
 def test_a_device_that_comes_back_after_its_stand_in_is_read_at_once(begin):
     bench, logger = begin(at=5, more=UPLINKS.format("chirpstack"), connects=False)
     for record, eui in enumerate(["00aa", "00aa", "00ff", "00ff", "00aa", "00aa"]):

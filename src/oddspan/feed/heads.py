@@ -224,6 +224,8 @@ class Heads:
             top = 0
         if top is None and declared.header and not any(self.is_header(None, x) for x in opening[:1]):
             top = -1
+        if top is None and all(map(A_STAMP.search, filter(str.strip, opening))):
+            raise UserError(f"these records lie under no header of their own; {how_to_set('header')}")
         if top is None or top >= len(opening):
             raise UserError(f"no line is headed {min(names)!r}; {how_to_set('time_column', 'separator')}")
         return self._head_at(source, opening, top, is_top)
