@@ -192,6 +192,11 @@ class Results:
         found = (decode(body, RoundValues) for part in parts for body in self._source.values(part, span))
         return (each for each in found if _is_timely(each.time, rounds))
 
+    def values_between(self, start: When | None, end: When | None, rounds: range) -> Iterator[RoundValues]:
+        """As `round_values`, of a period within these rounds."""
+        period = self.select(rounds.start, rounds.stop - 1, start, end)
+        return self.round_values(period if start or end else rounds)
+
     def histograms(self, rounds: Rounds | None = None) -> Iterator[Histograms]:
         """Of up to 48 rounds in each stretch of these. A run's folder keeps only so many in all."""
         parts = parts_of(self._within(_ALL if rounds is None else rounds))

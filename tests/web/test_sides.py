@@ -226,6 +226,7 @@ def test_the_values_of_a_selected_period_are_those_of_its_time(cluster):
     results = oddspan.Results(cluster.urls[0])
     found = list(results.values("S1", results.select(start=minute(0), end=minute(8))))
     assert len(found) == 5
+    assert [x.time for x in results.values_between(minute(0), minute(8), range(2))] == [x.time for x in found]
 
 
 def test_each_table_of_a_selected_period_is_that_of_its_export(cluster, tmp_path):
