@@ -75,6 +75,7 @@ A drift alarm that waits for the next median after a backlog is a race. One mix 
 | After slow gauges have missed a reading, a report's availability is 0% without a mesh, and 100% beside one | `outages,blackout,tilts,live_mesh` |
 | A sensor that passes a limit just after a renaming does not join the exceedance from just before it | `overloads,rename` |
 | An alarm that late verdicts raise has no value from before, so a mended hanger is `not back` | `damage,from_before` |
+| With an added gauge, a hanger is `back` that the plain telling calls `not back` | `damage,overloads,swells,drift,add`, in seed 774133 |
 
 The tests list those that are still open. The first showed only with small bounds, and a model then repeated it with the real ones.
 
