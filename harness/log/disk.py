@@ -210,6 +210,9 @@ class FakeStore:
             number for _, number in sorted((x.id, x.number) for x in self._notes() if x.id.startswith(prefix))
         ]
 
+    def count_named(self, prefix):
+        return len(numbers := self.notes_named(prefix)), max(numbers, default=None)
+
     def has_note(self, note_id):
         return any(note.id == note_id for note in self._notes())
 

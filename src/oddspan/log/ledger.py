@@ -54,8 +54,8 @@ class Ledger:
         with transfer.noting_faults():
             self.late = store.late_count()
             self._count_placings()
-            self.fed = len(fed := store.notes_named(FED))
-            self.last_fed = _sighting(store.notes(max(fed), 1)[0]) if fed else None
+            self.fed, last = store.count_named(FED)
+            self.last_fed = None if last is None else _sighting(store.notes(last, 1)[0])
 
     def take(self, records: Sequence[LogRecord]) -> None:
         """Call this at each step, with those that were just saved, and `stored` once the store has them."""

@@ -185,6 +185,13 @@ class StoreReader:
         with self._connection() as db:
             return [number for (number,) in db.execute(query, (prefix, f"{prefix}~"))]
 
+    def count_named(self, prefix: str) -> tuple[int, int | None]:
+        """How many notes' ids begin so, and the number of the last to be saved. A year has a million."""
+        query = "SELECT count(*), max(number) FROM notes INDEXED BY notes_by_id WHERE id >= ? AND id < ?"
+        with self._connection() as db:
+            count, last = db.execute(query, (prefix, f"{prefix}~")).fetchone()
+        return count, last
+
     def has_note(self, note_id: str) -> bool:
         with self._connection() as db:
             return bool(db.execute("SELECT 1 FROM notes WHERE id = ?", (note_id,)).fetchall())
