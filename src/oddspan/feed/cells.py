@@ -263,7 +263,7 @@ class RoundRecords:
                 extremes.keep_far(db, place, slopes[own], columns, far, ours[own], now_s)
             has_own_warmth = (slopes != 0) & ~np.isnan(records["celsius"])
             for place, own in came.by_round(left & (ours == theirs) & ((gaps > 0) | has_own_warmth)):
-                extremes.widen(db, place, self.width, slopes[own], came.sensors[own], records[own], now_s)
+                extremes.widen(db, place, slopes[own], came.sensors[own], records[own], now_s)
 
     def _keep_blanked(self, taken: Taken, places: NDArray[np.int64]) -> None:
         """Until a round is judged, a further revision may yet become its own."""

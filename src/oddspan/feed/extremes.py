@@ -15,9 +15,10 @@ Sides = NDArray[np.float64]
 _ROW: Final = np.dtype([("column", "<i4"), ("sides", "<f8", 2)])
 
 
-def pack_sides(sides: Sides) -> bytes:
-    rows = np.zeros(len(columns := np.flatnonzero(~np.isnan(sides).all(axis=0))), _ROW)
-    rows["column"], rows["sides"] = columns, sides.T[columns]
+def pack_sides(sides: Sides, columns: NDArray[np.int64] | None = None) -> bytes:
+    """They may be only those of some `columns`."""
+    rows = np.zeros(len(own := np.flatnonzero(~(np.isnan(sides[0]) & np.isnan(sides[1])))), _ROW)
+    rows["column"], rows["sides"] = own if columns is None else columns[own], sides.T[own]
     return rows.tobytes()
 
 
@@ -29,8 +30,15 @@ def unpack_sides(body: bytes, width: int) -> Sides:
 
 def extremes_at(db: sqlite3.Connection, place: int, width: int) -> tuple[Sides, Sides]:
     """The values, and their own temperatures."""
-    row = db.execute("SELECT extremes, celsius FROM peaks WHERE place = ?", (place,)).fetchone() or (b"", b"")
-    return unpack_sides(row[0], width), unpack_sides(row[1], width)
+    values, celsius = _stored(db, place)
+    return unpack_sides(values, width), unpack_sides(celsius, width)
+
+
+def _stored(db: sqlite3.Connection, place: int) -> tuple[bytes, bytes]:
+    return db.execute("SELECT extremes, celsius FROM peaks WHERE place = ?", (place,)).fetchone() or (
+        b"",
+        b"",
+    )
 
 
 def take_out(
@@ -68,34 +76,37 @@ def keep_far(
 def widen(
     db: sqlite3.Connection,
     place: int,
-    width: int,
     slopes: NDArray[np.float64],
     columns: NDArray[np.int64],
     records: NDArray[np.void],
     now_s: float,
 ) -> None:
     """`slopes` has each record's `per_kelvin`, which says which of a sensor's records lies furthest out."""
-    (values, celsius), per_kelvin = extremes_at(db, place, width), np.zeros(width)
-    per_kelvin[columns] = slopes
+    stored = [np.frombuffer(each, _ROW) for each in _stored(db, place)]
+    used = np.union1d(stored[0]["column"], columns)
+    values, celsius = both = np.full((2, 2, len(used)), np.nan)
+    for sides, rows in zip(both, stored, strict=True):
+        sides[:, np.searchsorted(used, rows["column"])] = rows["sides"].T
+    slots, per_kelvin = np.searchsorted(used, columns), np.zeros(len(used))
+    per_kelvin[slots] = slopes
     # A record without a temperature is ranked as if it had that of the sensor's others.
     usual = np.fmax(celsius[0], celsius[1])
-    np.fmax.at(usual, columns, records["celsius"])
-
-    def rank(own: NDArray[np.float64], warmth: NDArray[np.float64], whose: NDArray[np.int64]) -> Sides:
-        warmth = np.nan_to_num(np.where(np.isnan(warmth), usual[whose], warmth))
-        return np.asarray(own - per_kelvin[whose] * warmth)
-
-    ranks, is_wider = rank(records["value"], records["celsius"], columns), False
+    np.fmax.at(usual, slots, records["celsius"])
+    usual[np.isnan(usual)] = 0
+    ranks = records["value"] - slopes * np.where(
+        np.isnan(records["celsius"]), usual[slots], records["celsius"]
+    )
+    former, is_wider = values - per_kelvin * np.where(np.isnan(celsius), usual, celsius), False
     for side, sign in enumerate((-1, 1)):
-        before = sign * rank(values[side], celsius[side], np.arange(width))
+        before = sign * former[side]
         furthest = before.copy()
-        np.fmax.at(furthest, columns, sign * ranks)
-        if (new := (sign * ranks == furthest[columns]) & (furthest != before)[columns]).any():
-            values[side, columns[new]] = records["value"][new]
-            celsius[side, columns[new]], is_wider = records["celsius"][new], True
+        np.fmax.at(furthest, slots, sign * ranks)
+        if (new := (sign * ranks == furthest[slots]) & (furthest != before)[slots]).any():
+            values[side, slots[new]] = records["value"][new]
+            celsius[side, slots[new]], is_wider = records["celsius"][new], True
     if is_wider:
         sql = (
             "INSERT INTO peaks (place, came_s, extremes, celsius) VALUES (?1, ?2, ?3, ?4) ON CONFLICT (place)"
         )
         sql += " DO UPDATE SET came_s = coalesce(came_s, ?2), extremes = ?3, celsius = ?4"
-        db.execute(sql, (place, now_s, pack_sides(values), pack_sides(celsius)))
+        db.execute(sql, (place, now_s, pack_sides(values, used), pack_sides(celsius, used)))

@@ -110,31 +110,43 @@ class FileSources:
 
     def poll(self) -> bool:
         """Returns whether it has more to give at once."""
-        began_s, rooms = time.monotonic(), defaultdict[tuple[str, bool], int](lambda: STEP_BYTES)
+        began_s = time.monotonic()
         with self._spool.transaction():
             files, troubles = self._changed(), self._listing.troubles
-            looked_s = time.monotonic() - began_s
-            is_rewound, self._bulk = False, self._bulk_among(files)
-            for key, listed in files.items():
-                try:
-                    # A new file waits for its source's older ones, as it may lie under the header of one.
-                    own = listed.watch.source, key in self._strays or key in self._bulk
-                    if rooms[own] > 0:
-                        rooms[own] -= self._follow(key, listed, rooms[own])
-                    if rooms[own] > 0 and key in self._sums and is_packed(key[1]):  # While it lies unpacked.
-                        is_rewound |= self._sum(key, self._sums.pop(key))
-                except FileNotFoundError:
-                    pass
-                except OSError as error:
-                    troubles.append(f"cannot read {key[1]}: {error.strerror}")
-            is_rewound |= self._sum_files()
+            looked_s, self._bulk = time.monotonic() - began_s, self._bulk_among(files)
+            has_more = self._follow_all(files, troubles) | self._sum_files()
         self._unfinished = {key: each for key, each in files.items() if not self._is_done(key, each.stat)}
         self._bulk &= self._unfinished.keys()
         more = f" (and {len(troubles) - 1:,} more)" * (len(troubles) > 1)
         self._notices.state(self, printable(troubles[-1]) + more if troubles else None)
-        has_more = is_rewound or any(room <= 0 for room in rooms.values())
         self.due_s = 0 if has_more else began_s + min(max(POLL_S, 20 * looked_s), SETTLED_S)
         return has_more
+
+    def _follow_all(self, files: dict[Key, Listed], troubles: list[str]) -> bool:
+        """As far as their rooms allow. Returns whether any has more to give.
+
+        A new file waits for all older ones of its source, as it may lie under the header of one.
+        """
+        rooms, is_rewound = defaultdict[tuple[str, bool], int](lambda: STEP_BYTES), False
+        is_unpacking = False
+        for key, listed in files.items():
+            source = listed.watch.source if listed.watch.declared else ""
+            own = source, key in self._strays or key in self._bulk
+            if rooms[source, False] <= 0 or (is_unpacking and is_packed(key[1])):  # Only one lies unpacked.
+                rooms[own] = 0
+            if rooms[own] <= 0:
+                continue
+            try:
+                rooms[own] -= self._follow(key, listed, rooms[own])
+                if is_packed(key[1]) and rooms[own] <= 0:
+                    is_unpacking = True
+                elif is_packed(key[1]) and key in self._sums:  # While it lies unpacked.
+                    is_rewound |= self._sum(key, self._sums.pop(key))
+            except FileNotFoundError:
+                pass
+            except OSError as error:
+                troubles.append(f"cannot read {key[1]}: {error.strerror}")
+        return is_rewound or any(room <= 0 for room in rooms.values())
 
     def _bulk_among(self, files: dict[Key, Listed]) -> set[Key]:
         """Those that have grown by much, and a source's new ones if they are large together."""

@@ -12,7 +12,7 @@ from oddspan.feed.held import Stage
 from oddspan.feed.spool import Piece
 
 STEP_BYTES: Final = {Stage.NEW: 1 << 20, Stage.AGAIN: 1 << 16}
-LINE_BYTES: Final = 32
+LINE_BYTES: Final = 64
 """A line counts for so many more, as each may be a round of its own."""
 _FIELDS: Final = f"SELECT id, read_us, cause, lines, {', '.join(Piece._fields)} FROM pieces"
 _UNREAD: Final = f"INDEXED BY by_queue WHERE held = {Stage.NEW}"

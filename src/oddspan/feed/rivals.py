@@ -95,16 +95,18 @@ def keep(
     )
 
 
-def settle_lone(db: sqlite3.Connection, place: int, came_s: float) -> None:
-    """Those of earlier rounds than this, and those that had come by then."""
+def settle_lone(db: sqlite3.Connection, place: int, came_s: float, most: int) -> bool:
+    """Those of earlier rounds than this, and those that had come by then. Returns whether there were any."""
     waiting = "came_s IS NOT NULL AND lone AND (place < ? OR came_s <= ?)"
-    sql = f"SELECT DISTINCT place FROM rivals INDEXED BY waiting WHERE {waiting}"
-    for (own,) in db.execute(sql, (place, came_s)).fetchall():
+    sql = f"SELECT DISTINCT place FROM rivals INDEXED BY unsettled WHERE {waiting} LIMIT ?"
+    places = db.execute(sql, (place, came_s, most)).fetchall()
+    for (own,) in places:
         fast = [(own, sensor) for sensor in Spares(db, own + 1, Layer.READINGS).sensors.tolist()]
         sql = "SELECT place, sensor FROM rivals WHERE place = ? AND lone GROUP BY sensor HAVING count(*) > ?"
         fast += db.execute(sql, (own, MOST_LONE))
         db.executemany("DELETE FROM rivals WHERE place = ? AND sensor = ? AND lone", fast)
         db.execute("UPDATE rivals SET lone = 0 WHERE place = ?", (own,))
+    return bool(places)
 
 
 class Rivals(NamedTuple):

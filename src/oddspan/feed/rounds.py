@@ -235,8 +235,7 @@ class Rounds:
 
     def _judge_rivals(self, now_s: float, size: int) -> bool:
         db, head, wait_s = self._spool.db, self._state.head or 0, self._lateness.usual_s
-        rivals.settle_lone(db, head - 2, now_s - 2 * self._site.round_seconds - wait_s)
-        had_any = False
+        had_any = rivals.settle_lone(db, head - 2, now_s - 2 * self._site.round_seconds - wait_s, size)
         for due in list(rivals.due(db, head, now_s - wait_s, size)):
             this, whose = self.cells.load(due.place), np.zeros(self.cells.width, bool)
             for cell, (value, label) in due.values.items():

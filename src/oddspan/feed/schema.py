@@ -155,6 +155,7 @@ STEPS: Final = (
     CREATE INDEX by_queue ON pieces (queue) WHERE held = 0;
     CREATE INDEX by_stream ON pieces (stream) WHERE held = 0 AND stream != 0;
     DROP INDEX unread;
+    CREATE INDEX unsettled ON rivals (place) WHERE came_s IS NOT NULL AND lone;
     """,
 )
 """Each leads from the version before to its own. 0.4.0 took one, 0.4.1 eleven, and 0.5.0 fourteen.
