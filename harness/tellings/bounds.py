@@ -24,6 +24,8 @@ SMALL = {
     "feed.files.STEP_BYTES": 4000,
     "feed.queues.STEP_BYTES": dict.fromkeys(Stage, 3000),
     "feed.rounds.STEP_CELLS": 200,
+    "feed.tails.LONG_BYTES": 5000,
+    "feed.text.PIECE_BYTES": 1000,
     "history.index.CHECKPOINT_ROUNDS": 17,
     "history.index._NOTES_AT_ONCE": 5,
     "medians.book._CHUNK_CELLS": 50,

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from harness.feeds import append, readings
-from oddspan.feed import files, queues, rounds, text
+from oddspan.feed import files, queues, rounds, tails, text
 from oddspan.feed.held import Stage
 from oddspan.log.decision import PEAKS
 from oddspan.log.values import values_of
@@ -19,6 +19,7 @@ def small_slices(monkeypatch):
     monkeypatch.setattr(files, "STEP_BYTES", 8000)
     monkeypatch.setattr(files, "BULK_BYTES", 1000)
     monkeypatch.setitem(queues.STEP_BYTES, Stage.NEW, 3000)
+    monkeypatch.setattr(tails, "LONG_BYTES", 6000)
     monkeypatch.setattr(rounds, "STEP_CELLS", 200)
     monkeypatch.setattr(rounds, "LEAP_ROUNDS", 100)
 
@@ -41,6 +42,10 @@ def verdicts_before_the_overload(bench):
         if found := [n for n, (each, _) in enumerate(bench.saved[first:]) if 900 in readings(each)]:
             return found[0], step
     raise AssertionError("it is not judged")
+
+
+def unread_bytes(bench):
+    return bench.spool.db.execute("SELECT sum(length(body)) FROM pieces").fetchone()[0] or 0
 
 
 def assert_all_saved(bench, logger, sensors, records):
@@ -118,20 +123,29 @@ def after_a_stop(begin, path, first_value=None):
     return bench, logger
 
 
-@pytest.mark.parametrize("first_value", [None, 900], ids=["sound", "overloaded throughout"])
-def test_the_backlogs_of_a_stopped_feed_make_whole_rounds_however_long_they_take(begin, path, first_value):
-    bench, _ = after_a_stop(begin, path, first_value)
+def test_the_backlogs_of_a_stopped_feed_make_whole_rounds_however_long_they_take(begin, path):
+    bench, _ = after_a_stop(begin, path)
     while bench.step():
         bench.now_s += 1
     bench.save()
     assert [each.covered for each in bench.rounds] == [8] * PAST and not bench.late
 
 
+def test_an_overload_that_lasts_through_a_backlog_is_judged_at_once_and_costs_no_round(begin, path):
+    bench, _ = after_a_stop(begin, path, 900)
+    verdicts_before_the_overload(bench)
+    assert unread_bytes(bench) > path.stat().st_size
+    while bench.step():
+        bench.now_s += 1
+    bench.save()
+    assert [each.covered for each in bench.rounds[4:]] == [8] * (PAST - 4) and len(bench.late) <= 3
+
+
 @pytest.mark.parametrize("first_value", [None, 750], ids=["sound", "beyond a lesser limit"])
 def test_a_live_overload_waits_for_none_of_the_rounds_of_a_stopped_feed(begin, path, first_value):
     bench, logger = after_a_stop(begin, path, first_value)
     write(path.with_name("live.csv"), logger, LIVE, [PAST], 900)
-    assert verdicts_before_the_overload(bench)[0] == 0
+    assert verdicts_before_the_overload(bench)[0] == 0 and unread_bytes(bench) > path.stat().st_size
     assert_all_saved(bench, logger, range(1, 8), range(PAST))
     write(path.with_name("live.csv"), logger, LIVE, [PAST + 6])
     bench.run(70)
@@ -155,12 +169,44 @@ def test_a_flood_of_messages_holds_up_no_overload_in_a_file(running, path):
     assert verdicts_before_the_overload(bench) == (0, 1)
 
 
-def test_a_line_stays_behind_the_header_in_its_own_file_s_backlog(running, path):
+def test_a_live_overload_goes_before_its_own_logger_s_backlog(running, path):
     bench, logger = running
     write(path, logger, PIER, range(PAST))
-    append(path, "time,H8,H7\n")
-    for _ in range(4):
-        bench.step()
-    append(path, f"{logger.stamp(PAST)},900,601\n")
+    write(path, logger, PIER, [PAST], 900)
     verdicts_before_the_overload(bench)
-    assert {sensor: each.value for sensor, each in values_of(bench.rounds[-1]).items()} == {6: 601, 7: 900}
+    assert unread_bytes(bench) > path.stat().st_size / 2
+    assert_all_saved(bench, logger, PIER, range(PAST))
+
+
+def test_a_live_overload_goes_before_the_messages_that_have_waited_in_the_spool(running):
+    bench, logger = running
+    bench.hear(*(("a/H5", f'{{"time": "{logger.stamp(n)}", "value": 600}}') for n in range(PAST)))
+    bench.step()
+    bench.hear(("a/H5", f'{{"time": "{logger.stamp(PAST)}", "value": 900}}'))
+    assert verdicts_before_the_overload(bench) == (0, 1)
+
+
+@pytest.mark.parametrize(
+    "cut", ["", "2027-03-25T09:00:00+00:00,6"], ids=["on its own line", "after a cut one"]
+)
+def test_a_line_stays_behind_a_further_header_in_its_own_file_s_backlog(running, path, cut):
+    bench, logger = running
+    write(path, logger, PIER, range(PAST - 100))
+    append(path, f"{cut}time,H8,H7,H6,H5\n")
+    write(path, logger, PIER[::-1], range(PAST - 100, PAST))
+    write(path, logger, PIER[::-1], [PAST], 900)
+    verdicts_before_the_overload(bench)
+    assert values_of(bench.rounds[-1])[7].value == 900
+    assert_all_saved(bench, logger, PIER, range(PAST))
+
+
+def test_a_fast_logger_s_backlog_gives_the_same_verdicts_with_its_tail_first(begin, path, monkeypatch):
+    bench, logger = begin(at=PAST / 10, more=LIMITS)
+    logger.step_s = 3
+    write(path, logger, range(8), range(PAST))
+    sliced = [(each.tick, readings(each)) for each in bench.run(200)]
+    monkeypatch.setitem(queues.STEP_BYTES, Stage.NEW, 10**6)
+    monkeypatch.setattr(tails, "LONG_BYTES", 10**6)
+    bench.now_s -= 200
+    bench.lose_folder()
+    assert sliced == [(each.tick, readings(each)) for each in bench.run(200)]

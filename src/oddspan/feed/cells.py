@@ -176,7 +176,8 @@ class RoundRecords:
         self.lateness.revise(site, self.width)
         self.latest_us = np.zeros(self.width, np.int64)
         """By column, the time of its latest record."""
-        self._last_us = np.zeros((LAYERS, self.width), np.int64)
+        self._last_us = np.zeros((2, LAYERS, self.width), np.int64)
+        """Of the last record that was read in its turn, and of the last in a tail."""
         self._resolutions = self.spread(site.gauging(np.arange(site.sensors))[-1])
 
     def spread(self, by_number: NDArray[_Each]) -> NDArray[_Each]:
@@ -191,12 +192,23 @@ class RoundRecords:
     def time_us(self, place: int) -> int:
         return (self._state.phase_us or 0) + place * self.round_us
 
-    def take(self, layer: int, taken: Taken, now_s: float, late_s: float | None, terms: RecordTerms) -> None:
+    def take(
+        self,
+        layer: int,
+        taken: Taken,
+        now_s: float,
+        late_s: float | None,
+        terms: RecordTerms,
+        is_a_tail: bool,
+    ) -> None:
         """Records of one source, which may state its own lateness."""
         self.lateness.hear(layer, self.columns[taken.sensors], late_s, now_s)
-        self.put(layer, taken, now_s, terms)
+        self.put(layer, taken, now_s, terms, is_a_tail)
 
-    def put(self, layer: int, taken: Taken, now_s: float, terms: RecordTerms) -> None:
+    def put(
+        self, layer: int, taken: Taken, now_s: float, terms: RecordTerms, is_a_tail: bool = False
+    ) -> None:
+        """A tail is read before its turn, so the records that it passes have not come behind it."""
         state, taken = self._state, taken.only(taken.times >= self._spool.since_us)
         times, sensors = taken.times, self.columns[taken.sensors]
         if not len(times):
@@ -210,10 +222,10 @@ class RoundRecords:
         new["offset_s"] = self.timeline.offsets(times) / SECOND_US
         new["value"], new["label"], new["celsius"] = taken.values, taken.labels, taken.celsius
         self._keep_blanked(taken, places)
-        gaps_us = rivals.gaps_us(times, sensors, self._last_us[layer])
+        gaps_us = rivals.gaps_us(times, sensors, self._last_us[int(is_a_tail), layer])
         # A fast logger's record comes soon after the one before, or with the very same time.
         returns, apart = gaps_us != 0, ((gaps_us < 0) | (gaps_us >= self.round_us)) & (gaps_us != times)
-        behind = rivals.behind(self._spool.db, layer, times, sensors)
+        behind = rivals.behind(self._spool.db, layer, times, sensors, not is_a_tail)
         order = np.argsort(places, kind="stable")
         arrivals = _Arrivals._make(x.take(order) for x in (places, sensors, new, behind, apart, returns))
         rounds, size = runs(arrivals.places), _LOADED_CELLS // self.width + 1

@@ -50,9 +50,10 @@ from oddspan.feed.text import (
 )
 
 POLL_S: Final = 0.1
-STEP_BYTES: Final = 1 << 22
+STEP_BYTES: Final = 1 << 24
 """Of each source, for its new files and its bulk. Its files that have grown a little get as much."""
 BULK_BYTES: Final = 1 << 19
+MARKED_LINE_BYTES: Final = 1 << 22
 SETTLED_S: Final = 5.0
 """A last line without its end is taken once its file has not changed for so long. It may then be held."""
 WATCHED_S: Final = 10.0
@@ -348,7 +349,7 @@ class FileSources:
                 cursor.offset += text.size(lines)
                 cursor.row += len(taken := lines_of(pieces[-1][1]))
                 longest = text.size(max(taken, key=len, default=""))
-                cursor.line_bytes = min(max(cursor.line_bytes, longest), STEP_BYTES)
+                cursor.line_bytes = min(max(cursor.line_bytes, longest), MARKED_LINE_BYTES)
             if before.crc is not None:
                 cursor.crc = crc_of(file, before.offset, cursor.offset, before.crc)
             if cursor.offset == cursor.first:

@@ -1,7 +1,8 @@
 """The feed's process. Each step moves records as far as they can go.
 
     files.py, mqtt.py    take what has come into the spool, whether or not any station is up
-    queues.py, pieces.py read a slice of it by the site's declarations, which the stations tell
+    queues.py, tails.py  choose a slice of it, the live records first
+    pieces.py            reads that by the site's declarations, which the stations tell
     cells.py, rounds.py  put the records on rounds, and have `judge.py` judge those
     link.py              hands the verdicts to the stations, until they are saved
     audit.py             asks what the log covers, if the spool is new or the log has been restored
@@ -35,6 +36,7 @@ from oddspan.feed.recovery import RevisionCopy
 from oddspan.feed.rounds import Rounds, Unread
 from oddspan.feed.sources import FeedOptions, Wiring, require_feedable
 from oddspan.feed.spool import FILE, FeedSpool
+from oddspan.feed.tails import Tails
 from oddspan.net.config import Cluster
 from oddspan.protocol.messages import StationToGateway
 from oddspan.protocol.names import Names
@@ -55,6 +57,8 @@ ALONE_S: Final = 10.0
 """It says so once it has been without a station for so long."""
 STEP_S: Final = 60.0
 """A clock that gains or loses so much at once has been set."""
+COPYING_SHARE: Final = 0.25
+"""Of a slice, while a file is copied into the spool. Its live records lie at its end."""
 _COLLECT_OBJECTS: Final = 700
 """Python's own, which the command raises for its imports. A feed runs for months, and has large buffers."""
 
@@ -114,7 +118,9 @@ class Feed:
         """The log's site has only a mesh, so the feed's rounds have no length yet."""
         self.is_behind = False
         """Held lines are still being read again, though that holds up no round."""
-        self._is_gathering, self._unread = False, Unread.NOTHING
+        self._gathering: list[FileSources | MqttSource] = []
+        """Those that have more to give at once."""
+        self._unread, self._tails = Unread.NOTHING, Tails(spool.db)
 
     @property
     def _sources(self) -> list[FileSources | MqttSource]:
@@ -150,8 +156,8 @@ class Feed:
         self._spool.uptime_us = round(uptime_s * SECOND_US)
         if self._topics != self._wiring.subscriptions:
             self._resubscribe()
-        self._is_gathering = any([each.poll() for each in self._sources if at_once or due_s >= each.due_s])
-        return self._is_gathering
+        self._gathering = [x for x in self._sources if (at_once or due_s >= x.due_s) and x.poll()]
+        return bool(self._gathering)
 
     def _is_sure(self, now_s: float) -> bool:
         """Whether this machine's clock may be right. It is not if it is behind the records that it has."""
@@ -281,29 +287,38 @@ class Feed:
 
     def read(self, now_s: float) -> bool:
         """A slice. Returns whether more records wait. Held lines are read in small steps, beside new ones."""
-        db, self._unread = self._spool.db, Unread.NOTHING
+        db, is_copying, self._unread = self._spool.db, self._files in self._gathering, Unread.NOTHING
         with _uncollected(), self._spool.transaction():
-            *unfinished, rest = queues.new_portions(db)
+            if tails := [] if is_copying else self._tails.pieces():
+                self._read(queues.Portion(tails), Stage.NEW, now_s, overtakes=True, is_a_tail=True)
+            *unfinished, rest = queues.new_portions(db, COPYING_SHARE if is_copying else 1)
             if not unfinished:
                 self.is_behind = (held := queues.held_portion(db)).has_more
-                self._read(held, Stage.AGAIN, False, now_s)
+                self._read(held, Stage.AGAIN, now_s)
             for portion in unfinished:
-                self._read(portion, Stage.NEW, False, now_s)
+                self._read(portion, Stage.NEW, now_s)
             sources = {each.piece.source for portion in unfinished for each in portion.pieces}
             overtakes = any(each.piece.source in sources for each in rest.pieces)
-            self._read(
-                rest._replace(has_more=self._is_gathering and not unfinished), Stage.NEW, overtakes, now_s
-            )
+            rest = rest._replace(has_more=bool(self._gathering) and not unfinished)
+            self._read(rest, Stage.NEW, now_s, overtakes)
+            self._tails.forget_read()
         self._held.tell()
-        return self._unread != Unread.NOTHING
+        return self._unread != Unread.NOTHING or bool(tails)
 
-    def _read(self, portion: queues.Portion, stage: Stage, overtakes: bool, now_s: float) -> None:
+    def _read(
+        self,
+        portion: queues.Portion,
+        stage: Stage,
+        now_s: float,
+        overtakes: bool = False,
+        is_a_tail: bool = False,
+    ) -> None:
         now_us, cells, head = round(now_s * SECOND_US), self._rounds.cells, self._spool.state.head
         records, has_pinned = self._pieces.read(
             portion.pieces, stage, overtakes, now_us, self._is_sure(now_s)
         )
         for layer, taken, late_s in records:
-            cells.take(layer, taken, now_s, late_s, self._rounds.intervals)
+            cells.take(layer, taken, now_s, late_s, self._rounds.intervals, is_a_tail)
         if has_pinned:
             self._unread = Unread.TIMELY
         elif portion.has_more and (records or stage == Stage.NEW):

@@ -38,14 +38,15 @@ def latest_us(db: sqlite3.Connection, layer: int, width: int) -> Ints:
     return np.pad(stored, (0, max(0, width - len(stored))))
 
 
-def behind(db: sqlite3.Connection, layer: int, times: Ints, sensors: Ints) -> NDArray[np.bool_]:
-    """Which records came after a later one of their sensor. It stores each sensor's latest time."""
+def behind(db: sqlite3.Connection, layer: int, times: Ints, sensors: Ints, stores: bool) -> NDArray[np.bool_]:
+    """Which records came after a later one of their sensor. It `stores` each sensor's latest time."""
     latest = latest_us(db, layer, sensors.max() + 1)
     found, order = times < latest[sensors], np.argsort(sensors, kind="stable")
     keys = (sensors * len(times) + np.unique(times, return_inverse=True)[1])[order]
     found[order] |= keys < np.maximum.accumulate(keys)
-    np.maximum.at(latest, sensors, times)
-    db.execute("REPLACE INTO latest VALUES (?, ?)", (layer, latest.tobytes()))
+    if stores:
+        np.maximum.at(latest, sensors, times)
+        db.execute("REPLACE INTO latest VALUES (?, ?)", (layer, latest.tobytes()))
     return np.asarray(found)
 
 

@@ -12,7 +12,8 @@
 6. Live work goes first. The next rounds come before all others, and then the late ones that lie just before
    them. Older ones wait until no backlog is unread, as it may have more for them.
 7. So do the next rounds, if the backlog has reached them. Only a live overload ends that wait. If many rounds
-   wait before its own, they are passed over as a gap, and give late verdicts.
+   wait before its own, they are passed over as a gap, and give late verdicts. That is spared if the last
+   round, or the first of those, passes the same limits.
 """
 
 import math
@@ -113,11 +114,8 @@ class Rounds:
         self._lateness.started_s = min(self._lateness.started_s, now_s)
         self._now_s, self._unread = now_s, unread
         self._known, self._kept = known, None if self._site.settings.feed.save_values else watched
-        pasts = self._pasts()
-        late = [this for places in pasts for this in self._ready(now_s, places, size)]
-        leap = self._leap(size)
-        first = state.head or 0 if leap is None else leap
-        timely = [*self._ready(now_s, range(first, self._timely_stop(size)), size)]
+        late = [this for places in self._pasts() for this in self._ready(now_s, places, size)]
+        timely = [*self._ready(now_s, following := self._next_places(size), size)]
         if late and not unread and cells.time_us((state.head or 0) - 2) > now_s * SECOND_US + AHEAD_US:
             # The clock has been set back, and all records would be late until it caught up.
             state.head, state.newest, state.reached = None, 0, min(this.place for this in late)
@@ -127,8 +125,8 @@ class Rounds:
         if timely and not unread:
             cells.prune()
         had_late = self._judge_late(self._in_turn(late, size))
-        if timely and leap is not None:
-            self._begin_clock(leap)
+        if timely and following.start > (state.head or 0):
+            self._begin_clock(following.start)
         hearings = [self.intervals.hearings(this) for this in timely]
         decisions = self._verdicts([own[0] for own in hearings])
         for this, (own, *later), decision in zip(timely, hearings, decisions, strict=True):
@@ -163,26 +161,35 @@ class Rounds:
         """By their times, unless that leaves no room for the live ones."""
         return sorted(late, key=lambda this: this.place) if len(late) <= size else late[:size]
 
-    def _overloads(self, size: int) -> list[int]:
-        """The live rounds from the head on that must wait no longer. This goes by the machine's clock."""
+    def _next_places(self, size: int) -> range:
+        """Those whose rounds may now be made. They begin beyond the head if a live overload needs that."""
+        head, most = self._state.head or 0, min(LEAP_ROUNDS, LEAP_CELLS // self.cells.width)
+        is_held = self._unread == Unread.TIMELY
+        first, far = self._open_place(0), self._open_place(most)
+        if first is None or not (is_held or far):
+            return range(head, sys.maxsize)
+        far, stop = (first + most, head) if is_held else (far or 0, sys.maxsize)
         now = (round(self._now_s * SECOND_US) - self.cells.time_us(0)) // self.cells.round_us
-        first = max(now - self._live_rounds, self._state.head or 0)
-        return self._limits.due(range(first, sys.maxsize), self._now_s, size)
+        overloads = self._limits.due(
+            range(max(now - self._live_rounds, head), sys.maxsize), self._now_s, size
+        )
+        stop = max([stop, *(place + 1 for place in overloads if place < far)])
+        if held_up := [place for place in overloads if place >= far][-size:]:
+            shown, coming = self._limits.kinds(head - 1), self._limits.kinds(first)
+            for place in reversed(held_up):
+                if (kinds := self._limits.kinds(place) - shown) - coming:
+                    return range(place, place + 1)
+                if kinds:  # The first rounds raise the same alarm.
+                    stop = max(stop, first + self._site.alarms.on_rounds)
+        return range(head, stop)
 
-    def _timely_stop(self, size: int) -> int:
-        return max(self._overloads(size), default=-1) + 1 if self._unread == Unread.TIMELY else sys.maxsize
-
-    def _leap(self, size: int) -> int | None:
-        """The round of a live overload that a backlog would hold up, unless that shows the like at once."""
-        most, db = min(LEAP_ROUNDS, LEAP_CELLS // self.cells.width), self._spool.db
+    def _open_place(self, index: int) -> int | None:
+        """Among those from the head on."""
         sql = "SELECT place FROM rounds INDEXED BY unjudged WHERE opened_s IS NOT NULL AND place >= ?"
-        sql += " ORDER BY place LIMIT 1 OFFSET ?"
-        first, last = (db.execute(sql, (self._state.head or 0, n)).fetchone() for n in (0, most))
-        if first and self._unread == Unread.TIMELY:
-            last = (first[0] + most,)
-        held_up = [place for place in self._overloads(size) if place >= last[0]] if last else []
-        shown = self._limits.kinds(first[0]) if held_up else set()
-        return next((place for place in held_up if self._limits.kinds(place) - shown), None)
+        found = self._spool.db.execute(
+            f"{sql} ORDER BY place LIMIT 1 OFFSET ?", (self._state.head or 0, index)
+        )
+        return next((place for (place,) in found), None)
 
     def _judge_late(self, rounds: list[OpenRound]) -> bool:
         """Returns whether it has dealt with any."""
