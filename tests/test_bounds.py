@@ -8,8 +8,9 @@ import numpy as np
 import pytest
 
 from harness.archives import FIRST_BLOCK
-from harness.feeds import Bench, wired_site
-from oddspan.feed import process
+from harness.feeds import Bench, Logger, append, wired_site
+from harness.known import known_issue, symptom
+from oddspan.feed import cells, process
 from oddspan.medians.book import MedianBook
 from oddspan.protocol.medians import BLOCK_MS
 from oddspan.site.history import History
@@ -42,6 +43,64 @@ def test_a_small_loggers_backlog_takes_under_twenty_times_its_size_in_the_spool(
         assert len(bench.run(600)) >= 400
         added_bytes = stored_bytes(bench.spool.db) - empty_bytes
     assert added_bytes < 20 * path.stat().st_size
+
+
+def late_logger(tmp_path, sensors):
+    """A feed that has made a round, and the way to give it eight gauges' records from before that."""
+    site, path = wired_site(tmp_path / "site", sensors), tmp_path / "pier.csv"
+    append(path, f"time,{','.join(site.names[sensors - 8 : sensors])}\n")
+    bench = Bench(tmp_path / "feed", site, path, now_s=START_S)
+
+    def deliver(times_s):
+        append(path, "".join(f"{at_s}{',600' * 8}\n" for at_s in times_s))
+        bench.run(70)
+        bench.save()
+
+    deliver([START_S])
+    return bench, deliver
+
+
+def test_a_late_backlog_s_medians_take_little_room_for_the_sensors_that_it_lacks(tmp_path):
+    bench, deliver = late_logger(tmp_path, 2000)
+    with closing(bench):
+        deliver(range(START_S - 20 * BLOCK_MS // 1000, START_S, BLOCK_MS // 1000))
+        before_bytes, book = stored_bytes(bench.spool.db), bench.spool.medians
+        book.batches.add(batches := book.new_batches(bench.history, bench.now_s), bench.history)
+        rows = sum(len(each.rows) for each in batches)
+        assert rows >= 40_000 and stored_bytes(bench.spool.db) - before_bytes < 4 * rows
+
+
+@known_issue("the log finds a late verdict only by its digest, so the spool keeps each one's for good")
+def test_the_spool_keeps_nothing_for_each_late_verdict_of_a_round_that_it_has_forgotten(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setattr(cells, "KEPT_BYTES", 0)
+    bench, deliver = late_logger(tmp_path, 8)
+    with closing(bench):
+        deliver(range(START_S - 3000, START_S, 30))
+        deliver([START_S + 150])
+        (kept,) = bench.spool.db.execute("SELECT count(*) FROM late").fetchone()
+    assert len(bench.late) == 100
+    with symptom():
+        assert kept < 10
+
+
+@known_issue("a new spool reads the whole log before it judges anything")
+def test_a_live_overload_does_not_wait_until_a_new_spool_has_read_the_whole_log(tmp_path):
+    site, path = wired_site(tmp_path / "site", more="high_high = 800"), tmp_path / "pier.csv"
+    logger = Logger(site, START_S, overloads=[300])
+    append(path, logger.header + logger.lines(range(300)))
+    with closing(Bench(tmp_path / "feed", site, path, now_s=START_S + 9000)) as bench:
+        bench.run()
+        bench.save()
+        bench.lose_folder()
+        path.write_text(logger.header + logger.lines([300]))
+        for _ in range(8):
+            bench.step()
+        at_first = bench.verdicts()
+        assert [bool(each.channels[0].beyond) for each in at_first + bench.run()] == [True]
+    with symptom():
+        assert at_first
 
 
 def test_a_few_fast_gauges_beside_many_slow_ones_cost_the_medians_only_their_readings(tmp_path):

@@ -2,12 +2,14 @@
 
 import sqlite3
 import time
+import zlib
 from collections.abc import Iterable, Mapping
 from itertools import islice
 from typing import Final
 
 from msgspec import msgpack
 
+from oddspan.medians.columns import deflated
 from oddspan.medians.outbox import WINDOW, MedianOutbox
 from oddspan.medians.rule import by_revision, passed_on
 from oddspan.protocol.medians import MedianBatch, in_batches
@@ -16,6 +18,10 @@ from oddspan.site.history import History
 from oddspan.site.model import Site
 
 SAVED_S: Final = 7 * 86400.0
+
+
+def _decoded(body: bytes) -> MedianBatch:
+    return msgpack.decode(zlib.decompress(body), type=MedianBatch)
 
 
 class KeptBatches:
@@ -29,7 +35,7 @@ class KeptBatches:
         sql = "INSERT INTO median_batches VALUES (NULL, ?1, ?2, '', NULL, ?3)"
         for batch in batches:
             if (revision := max(row.revision for row in batch.rows)) < len(history.digests):
-                row = batch.digest, history.digests[revision], msgpack.encode(batch)
+                row = batch.digest, history.digests[revision], deflated(msgpack.encode(batch))
                 self._db.execute(f"{sql} ON CONFLICT (digest) DO UPDATE SET under = ?2", row)
 
     def pass_on(
@@ -41,7 +47,7 @@ class KeptBatches:
             sql = "DELETE FROM median_batches WHERE under = ? RETURNING body"
             for (body,) in self._db.execute(sql, (under,)).fetchall():
                 rows = []
-                for revision, own in by_revision(msgpack.decode(body, type=MedianBatch).rows).items():
+                for revision, own in by_revision(_decoded(body).rows).items():
                     rows += passed_on(own, *successions[revision]) if revision in successions else own
                 self.add(in_batches(rows), history)
 
@@ -72,6 +78,6 @@ class KeptBatches:
         for digest in first:
             if digest not in outbox.batches:
                 (body,) = db.execute("SELECT body FROM median_batches WHERE digest = ?", (digest,)).fetchone()
-                outbox.add([msgpack.decode(body, type=MedianBatch)])
+                outbox.add([_decoded(body)])
         outbox.hear(leader)
         return outbox.due(time.monotonic())

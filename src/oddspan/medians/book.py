@@ -8,6 +8,7 @@ its batch's receipt. Both hold only until the log has lost anything, which `exch
 
 import math
 import sqlite3
+import zlib
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
@@ -17,7 +18,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from oddspan.medians.batches import KeptBatches
-from oddspan.medians.columns import MedianColumns, RoundReadings, create_tables
+from oddspan.medians.columns import MedianColumns, RoundReadings, create_tables, deflated
 from oddspan.medians.rule import Floats, Ints, gap_rank, rows_of
 from oddspan.protocol.medians import BLOCK_MS, MedianBatch, MedianGap, MedianRow, in_batches
 from oddspan.protocol.messages import StationToGateway
@@ -118,7 +119,7 @@ class MedianBook:
             # Whoever judged those has made their rows, and only a further reading outdates these.
             earlier = self.judged(block)
             ranks = np.where(earlier > 0, gap_rank(earlier), -1).astype("<i4")
-            self._db.execute(_BEGIN, added | {"ranks": ranks.tobytes()})
+            self._db.execute(_BEGIN, added | {"ranks": deflated(ranks.tobytes())})
 
     def lose(self, time_ms: int, gap: MedianGap) -> None:
         """Any readings of the block of that round, which it has taken, may be missing."""
@@ -162,7 +163,8 @@ class MedianBook:
             "SELECT ranks, gap FROM median_blocks WHERE block = ?", (block,)
         ).fetchone()
         ranks = np.full(width, -1, "<i4")
-        ranks[: len(kept) // ranks.itemsize] = np.frombuffer(kept, ranks.dtype)
+        kept = np.frombuffer(kept and zlib.decompress(kept), ranks.dtype)
+        ranks[: len(kept)] = kept
         left, totals = np.flatnonzero(filing.is_left), np.sum([*counts.values()], axis=0)
         size = _CHUNK_CELLS // (totals[left].max(initial=0) + 1) + 1
         columns = np.sort(left[np.argsort(-totals[left], kind="stable")[:size]])
@@ -176,7 +178,9 @@ class MedianBook:
                 ranks[column_of[row.sensor]] = row.rank
                 rows.append(row)
         filing.is_left[columns] = False
-        self._db.execute("UPDATE median_blocks SET ranks = ? WHERE block = ?", (ranks.tobytes(), block))
+        self._db.execute(
+            "UPDATE median_blocks SET ranks = ? WHERE block = ?", (deflated(ranks.tobytes()), block)
+        )
         return len(sites) * len(columns) + _CELLS_OF_A_ROW * (rounds + len(columns))
 
     def _close(self, filing: _Filing, now_s: float) -> None:

@@ -1,6 +1,7 @@
 """How a book of medians is stored: its tables, its sensors' columns, and a round's readings."""
 
 import sqlite3
+import zlib
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -27,9 +28,16 @@ DELETE FROM median_log;
 ALTER TABLE median_blocks ADD gap INTEGER DEFAULT 0;
 ALTER TABLE median_blocks ADD stranded INTEGER DEFAULT 0;
 ALTER TABLE median_rounds ADD columns BLOB;
+UPDATE median_blocks SET ranks = x'';
+UPDATE median_batches SET body = deflated(body);
 UPDATE median_rounds SET columns = first_columns(length(cells) / 16)
 """
 """0.5.0 kept both figures for every column. Its first statement opens the transaction."""
+
+
+def deflated(body: bytes) -> bytes:
+    """A block has a row and a rank for every sensor, and in a small logger's backlog most are alike."""
+    return zlib.compress(body, 1)
 
 
 def create_tables(db: sqlite3.Connection) -> None:
@@ -37,6 +45,7 @@ def create_tables(db: sqlite3.Connection) -> None:
         db.execute(statement)
     if not db.execute("SELECT 1 FROM pragma_table_info('median_rounds') WHERE name = 'columns'").fetchone():
         db.create_function("first_columns", 1, lambda count: pack_rising(np.arange(count)))
+        db.create_function("deflated", 1, deflated)
         for statement in _SECOND_STEP.split(";"):
             db.execute(statement)
 
