@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from harness.feeds import append, readings
+from harness.feeds import Logger, append, readings
 from oddspan.feed import files, queues, rounds, tails, text
 from oddspan.feed.held import Stage
 from oddspan.log.decision import PEAKS
@@ -198,6 +198,20 @@ def test_a_line_stays_behind_a_further_header_in_its_own_file_s_backlog(running,
     verdicts_before_the_overload(bench)
     assert values_of(bench.rounds[-1])[7].value == 900
     assert_all_saved(bench, logger, PIER, range(PAST))
+
+
+@pytest.mark.parametrize("lines", [400, 403, 406])
+def test_a_round_in_which_a_tail_begins_still_takes_its_nearest_record(running, path, lines):
+    bench, logger = running
+    fast = Logger(bench.history.site, logger.start_s + 30 * PAST - 3 * 400)
+    fast.step_s = 3
+    write(path, fast, range(4, 8), range(lines))
+    while bench.step():
+        bench.now_s += 10
+    bench.run(70)
+    bench.save()
+    saved = {x.time_ms: values_of(x)[4].value for x, _ in bench.saved if 4 in values_of(x) and not x.rivals}
+    assert all(saved[1000 * (fast.start_s + 3 * n)] == fast.values(n)[4] for n in range(0, lines, 10))
 
 
 def test_a_fast_logger_s_backlog_gives_the_same_verdicts_with_its_tail_first(begin, path, monkeypatch):

@@ -156,6 +156,8 @@ class RoundRecords:
         self.news_s = now_s
         """When the last record of the newest round came."""
         self.lateness = Lateness(spool, now_s)
+        self.cut: set[int] = set()
+        """The rounds in which a tail begins, so that a sensor's nearest record may still be unread."""
         self.stirred = Places()
         """The rounds that have had records since they were held against the limits."""
 
@@ -192,6 +194,9 @@ class RoundRecords:
     def time_us(self, place: int) -> int:
         return (self._state.phase_us or 0) + place * self.round_us
 
+    def begin_tail(self) -> None:
+        self._last_us[1] = 0
+
     def take(
         self,
         layer: int,
@@ -223,6 +228,8 @@ class RoundRecords:
         new["value"], new["label"], new["celsius"] = taken.values, taken.labels, taken.celsius
         self._keep_blanked(taken, places)
         gaps_us = rivals.gaps_us(times, sensors, self._last_us[int(is_a_tail), layer])
+        if is_a_tail:
+            self.cut.update(places[(gaps_us == times) & (new["offset_s"] > 0)].tolist())
         # A fast logger's record comes soon after the one before, or with the very same time.
         returns, apart = gaps_us != 0, ((gaps_us < 0) | (gaps_us >= self.round_us)) & (gaps_us != times)
         behind = rivals.behind(self._spool.db, layer, times, sensors, not is_a_tail)

@@ -66,7 +66,7 @@ _ABORTED: Final = (
     " if it is whole, release it with `oddspan held`"
 )
 _ORPHANED: Final = "this came for [sources.{}], which the site no longer has; declare that again to read it"
-_WAITS: Final = "this time is near the end of summer time, and waits for earlier lines to be read"
+_WAITS: Final = "this time is near the end of summer time, and waits for earlier lines that are read again"
 
 
 @dataclass
@@ -143,22 +143,24 @@ class PieceReader:
     ) -> tuple[list[SourcedRecords], bool]:
         """Their records, and whether they have made held lines readable. Store them in the same transaction.
 
-        `overtakes` says whether earlier lines of their sensors may be unread. Unless this machine's clock
-        `is_sure`, it does not settle when a piece came.
+        `overtakes` says whether earlier lines of their sensors may be unread. A piece whose times may depend
+        on those then stays, and is read again in its turn. Unless this machine's clock `is_sure`, it does not
+        settle when a piece came.
         """
-        by_time = defaultdict[tuple[int | None, bool, bool], list[Piece]](list)
-        for _, came_us, cause, lines, piece in pieces:
-            by_time[came_us, stage == Stage.AGAIN and _WAITS not in cause, piece.released].append(piece)
-            if cause:
-                self._held.count(cause, -lines)
-        self._db.executemany("DELETE FROM pieces WHERE id = ?", [(each.key,) for each in pieces])
+        by_time = defaultdict[tuple[int | None, bool, bool], list[Queued]](list)
+        for each in pieces:
+            is_again = stage == Stage.AGAIN and _WAITS not in each.cause
+            by_time[each.came_us, is_again, each.piece.released].append(each)
+            if each.cause:
+                self._held.count(each.cause, -each.lines)
+        self._remove(() if overtakes else pieces)
         deliveries = list[SourcedRecords]()
-        self._overtakes = stage == Stage.NEW and (overtakes or self._held.are_being_read)
+        self._overtakes = overtakes or (stage == Stage.NEW and self._held.are_being_read)
         if stage == Stage.AGAIN and self._held.begins_anew():
             self._autumn.begin_anew()
         for (came_us, is_again, _), own in by_time.items():
             self._came_us, self._is_again = came_us or now_us, is_again
-            deliveries += self._together(own, came_us or (now_us if is_sure else None))
+            deliveries += self._together(own, came_us or (now_us if is_sure else None), overtakes)
         self._autumn.save(now_us)
         self._devices.save()
         for piece, settings in (pinned := [*self._loggers.save()]):
@@ -170,23 +172,37 @@ class PieceReader:
             self._heads.tidy()
         return deliveries, bool(pinned)
 
-    def _together(self, pieces: list[Piece], came_us: int | None) -> list[SourcedRecords]:
+    def _remove(self, pieces: Iterable[Queued]) -> None:
+        self._db.executemany("DELETE FROM pieces WHERE id = ?", [(each.key,) for each in pieces])
+
+    def _together(self, pieces: list[Queued], came_us: int | None, may_stay: bool) -> list[SourcedRecords]:
         self._places: list[tuple[_Part, int]] = []
         """Of each line of the intake."""
-        parts = [x for piece in pieces for own in self._pins.claims.copies(piece) for x in self._parts(own)]
-        for part in parts:
+        parts = [
+            (x.key, part)
+            for x in pieces
+            for own in self._pins.claims.copies(x.piece)
+            for part in self._parts(own)
+        ]
+        for _, part in parts:
             try:
                 self._message(part) if part.lines is None else self._file(part)
             except Exception as error:
                 part.lines, part.shape, part.faults = None, "none", {part.piece.row: _fault_of(error)}
         deliveries, faults = self._intake.finish(
-            AheadRecords(self._db, self._came_us, self._is_again, pieces[0].released)
+            AheadRecords(self._db, self._came_us, self._is_again, pieces[0].piece.released)
         )
         for line, fault in faults:
             part, row = self._places[line]
             part.add(row, fault)
-        for part in parts:
-            if part.faults and not self._is_ignored(part):
+        stay = (
+            {key for key, part in parts if any(x.cause == _WAITS for x in part.faults.values())}
+            if may_stay
+            else ()
+        )
+        self._remove(each for each in pieces if may_stay and each.key not in stay)
+        for key, part in parts:
+            if part.faults and key not in stay and not self._is_ignored(part):
                 for piece, cause, count in self._left_of(part):
                     self._held.add(
                         piece, cause, count, came_us, Stage.AGAIN if _WAITS in cause else Stage.HELD

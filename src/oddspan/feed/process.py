@@ -120,7 +120,7 @@ class Feed:
         """Held lines are still being read again, though that holds up no round."""
         self._gathering: list[FileSources | MqttSource] = []
         """Those that have more to give at once."""
-        self._unread, self._tails = Unread.NOTHING, Tails(spool.db)
+        self._unread, self._tails = Unread.NOTHING, Tails(spool.db, lambda: self._rounds.cells.begin_tail())
 
     @property
     def _sources(self) -> list[FileSources | MqttSource]:
@@ -289,12 +289,11 @@ class Feed:
         """A slice. Returns whether more records wait. Held lines are read in small steps, beside new ones."""
         db, is_copying, self._unread = self._spool.db, self._files in self._gathering, Unread.NOTHING
         with _uncollected(), self._spool.transaction():
+            self.is_behind = (held := queues.held_portion(db)).has_more
+            self._read(held, Stage.AGAIN, now_s)
             if tails := [] if is_copying else self._tails.pieces():
                 self._read(queues.Portion(tails), Stage.NEW, now_s, overtakes=True, is_a_tail=True)
             *unfinished, rest = queues.new_portions(db, COPYING_SHARE if is_copying else 1)
-            if not unfinished:
-                self.is_behind = (held := queues.held_portion(db)).has_more
-                self._read(held, Stage.AGAIN, now_s)
             for portion in unfinished:
                 self._read(portion, Stage.NEW, now_s)
             sources = {each.piece.source for portion in unfinished for each in portion.pieces}
@@ -303,7 +302,7 @@ class Feed:
             self._read(rest, Stage.NEW, now_s, overtakes)
             self._tails.forget_read()
         self._held.tell()
-        return self._unread != Unread.NOTHING or bool(tails)
+        return self._unread != Unread.NOTHING
 
     def _read(
         self,

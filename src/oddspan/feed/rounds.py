@@ -113,6 +113,8 @@ class Rounds:
         cells.news_s = min(cells.news_s, now_s)
         self._lateness.started_s = min(self._lateness.started_s, now_s)
         self._now_s, self._unread = now_s, unread
+        if not unread:
+            cells.cut.clear()
         self._known, self._kept = known, None if self._site.settings.feed.save_values else watched
         late = [this for places in self._pasts() for this in self._ready(now_s, places, size)]
         timely = [*self._ready(now_s, following := self._next_places(size), size)]
@@ -282,7 +284,8 @@ class Rounds:
                 self.cells.time_us(this.place) / SECOND_US, this.opened_s or 0, now_s
             )
             follows_a_gap = place is not None and place < this.place
-            if waits.any() and (waits & self._lacking(this, follows_a_gap, now_s)).any():
+            lacks = waits.any() and (waits & self._lacking(this, follows_a_gap, now_s)).any()
+            if lacks or this.place in self.cells.cut:
                 due = max(self._limits.due(places, now_s, size), default=-1) if due is None else due
                 if this.place > due:
                     return

@@ -7,6 +7,7 @@ for. All that a stream gets afterwards follows its tail.
 
 import re
 import sqlite3
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Final
 
@@ -41,13 +42,17 @@ class _Tail:
     """The id of the last piece before it, once that has been chosen."""
     searched: int = 0
     """No unread piece up to this id has a header."""
+    taken: int = 0
+    """The last piece that it has given in this slice. That may have to stay."""
+    has_begun: bool = False
 
 
 class Tails:
     """Call `forget_read` at the end of each slice, as a piece's id may then be given out again."""
 
-    def __init__(self, db: sqlite3.Connection) -> None:
+    def __init__(self, db: sqlite3.Connection, on_begin: Callable[[], None]) -> None:
         self._db = db
+        self._on_begin = on_begin
         self._tails: dict[_Key, _Tail] = {}
         self._lasts: dict[_Key, int] = {}
         """The id of each stream's last piece, in the queues that were long at the last look."""
@@ -68,6 +73,10 @@ class Tails:
             (first,) = self._db.execute(f"SELECT id {_IN_STREAM} ORDER BY id", key).fetchone() or (None,)
             if first is None or first > tail.after > 0:
                 del self._tails[key]
+            elif tail.taken:
+                sql = f"SELECT id {_IN_STREAM} AND id <= ? ORDER BY id DESC"
+                (last,) = self._db.execute(sql, (*key, tail.taken)).fetchone() or (0,)
+                self._tails[key] = _Tail(last, last, has_begun=True)
 
     def _of(self, key: _Key, tail: _Tail) -> list[Queued]:
         db, is_a_file = self._db, key[1] != MESSAGE
@@ -78,13 +87,18 @@ class Tails:
                 return []
             if first % FILE_ROWS == 1 or first == last:
                 return queues.portion(db, f"{_IN_STREAM} ORDER BY id LIMIT 1", key).pieces
-            tail.after = 0 if size > LONG_BYTES else tail.after
+            if size > LONG_BYTES:  # A further backlog has come behind it.
+                tail.after, tail.has_begun = 0, False
         if not tail.after:
             sql = f"SELECT id {_IN_STREAM} ORDER BY id DESC LIMIT 1 OFFSET 1"
             (tail.after,) = db.execute(sql, key).fetchone() or (0,)
         if is_a_file and not self._is_clear(key, tail):
             return []
-        return queues.portion(db, f"{_IN_STREAM} AND id > ? ORDER BY id", (*key, tail.after)).pieces
+        pieces = queues.portion(db, f"{_IN_STREAM} AND id > ? ORDER BY id", (*key, tail.after)).pieces
+        tail.taken = pieces[-1].key if pieces else 0
+        if not tail.has_begun:
+            self._on_begin()
+        return pieces
 
     def _is_clear(self, key: _Key, tail: _Tail) -> bool:
         """A header has no time in it. One that follows a cut line has the first word of the one before."""
