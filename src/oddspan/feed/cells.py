@@ -197,6 +197,11 @@ class RoundRecords:
     def begin_tail(self) -> None:
         self._last_us[1] = 0
 
+    def end_tails(self) -> None:
+        """All that they have passed has been read."""
+        if rivals.end_tails(self._spool.db):
+            np.copyto(self._last_us[0], self._last_us[1], where=self._last_us[1] > 0)
+
     def take(
         self,
         layer: int,
@@ -232,7 +237,7 @@ class RoundRecords:
             self.cut.update(places[(gaps_us == times) & (new["offset_s"] > 0)].tolist())
         # A fast logger's record comes soon after the one before, or with the very same time.
         returns, apart = gaps_us != 0, ((gaps_us < 0) | (gaps_us >= self.round_us)) & (gaps_us != times)
-        behind = rivals.behind(self._spool.db, layer, times, sensors, not is_a_tail)
+        behind = rivals.behind(self._spool.db, layer, times, sensors, is_a_tail)
         order = np.argsort(places, kind="stable")
         arrivals = _Arrivals._make(x.take(order) for x in (places, sensors, new, behind, apart, returns))
         rounds, size = runs(arrivals.places), _LOADED_CELLS // self.width + 1

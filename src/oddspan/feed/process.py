@@ -300,7 +300,8 @@ class Feed:
             overtakes = any(each.piece.source in sources for each in rest.pieces)
             rest = rest._replace(has_more=bool(self._gathering) and not unfinished)
             self._read(rest, Stage.NEW, now_s, overtakes)
-            self._tails.forget_read()
+            if not self._tails.forget_read():
+                self._rounds.cells.end_tails()
         self._held.tell()
         return self._unread != Unread.NOTHING
 

@@ -38,16 +38,35 @@ def latest_us(db: sqlite3.Connection, layer: int, width: int) -> Ints:
     return np.pad(stored, (0, max(0, width - len(stored))))
 
 
-def behind(db: sqlite3.Connection, layer: int, times: Ints, sensors: Ints, stores: bool) -> NDArray[np.bool_]:
-    """Which records came after a later one of their sensor. It `stores` each sensor's latest time."""
-    latest = latest_us(db, layer, sensors.max() + 1)
+def behind(
+    db: sqlite3.Connection, layer: int, times: Ints, sensors: Ints, is_a_tail: bool
+) -> NDArray[np.bool_]:
+    """Which records came after a later one of their sensor. It stores each sensor's latest time.
+
+    That of a tail is kept apart until `end_tails`, as the records that it has passed came before it.
+    """
+    key = layer + len(Layer) * is_a_tail
+    latest = latest_us(db, key, sensors.max() + 1)
     found, order = times < latest[sensors], np.argsort(sensors, kind="stable")
+    if is_a_tail:
+        found |= times < latest_us(db, layer, len(latest))[sensors]
     keys = (sensors * len(times) + np.unique(times, return_inverse=True)[1])[order]
     found[order] |= keys < np.maximum.accumulate(keys)
-    if stores:
-        np.maximum.at(latest, sensors, times)
-        db.execute("REPLACE INTO latest VALUES (?, ?)", (layer, latest.tobytes()))
+    np.maximum.at(latest, sensors, times)
+    db.execute("REPLACE INTO latest VALUES (?, ?)", (key, latest.tobytes()))
     return np.asarray(found)
+
+
+def end_tails(db: sqlite3.Connection) -> bool:
+    """Returns whether there were any."""
+    tails = db.execute("SELECT layer, times FROM latest WHERE layer >= ?", (len(Layer),)).fetchall()
+    for key, body in tails:
+        own = np.frombuffer(body, "<i8")
+        latest = latest_us(db, key - len(Layer), len(own))
+        latest[: len(own)] = np.maximum(latest[: len(own)], own)
+        db.execute("REPLACE INTO latest VALUES (?, ?)", (key - len(Layer), latest.tobytes()))
+        db.execute("DELETE FROM latest WHERE layer = ?", (key,))
+    return bool(tails)
 
 
 class Spares:

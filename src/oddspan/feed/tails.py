@@ -68,7 +68,8 @@ class Tails:
                     self._tails.setdefault(key, _Tail())
         return sorted(each for key, tail in self._tails.items() for each in self._of(key, tail))
 
-    def forget_read(self) -> None:
+    def forget_read(self) -> bool:
+        """Returns whether any tail is still ahead of its turn."""
         for key, tail in [*self._tails.items()]:
             (first,) = self._db.execute(f"SELECT id {_IN_STREAM} ORDER BY id", key).fetchone() or (None,)
             if first is None or first > tail.after > 0:
@@ -77,6 +78,7 @@ class Tails:
                 sql = f"SELECT id {_IN_STREAM} AND id <= ? ORDER BY id DESC"
                 (last,) = self._db.execute(sql, (*key, tail.taken)).fetchone() or (0,)
                 self._tails[key] = _Tail(last, last, has_begun=True)
+        return bool(self._tails)
 
     def _of(self, key: _Key, tail: _Tail) -> list[Queued]:
         db, is_a_file = self._db, key[1] != MESSAGE
