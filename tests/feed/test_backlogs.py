@@ -1,9 +1,13 @@
 """Live records go before backlogs, and the log ends up with the same readings. Slices are made small here."""
 
+from datetime import UTC, datetime
+from zoneinfo import ZoneInfo
+
 import numpy as np
 import pytest
 
 from harness.feeds import Logger, append, readings
+from harness.known import known_issue, symptom
 from oddspan.feed import files, queues, rounds, tails, text
 from oddspan.feed.held import Stage
 from oddspan.log.decision import PEAKS
@@ -200,18 +204,38 @@ def test_a_line_stays_behind_a_further_header_in_its_own_file_s_backlog(running,
     assert_all_saved(bench, logger, PIER, range(PAST))
 
 
-@pytest.mark.parametrize("lines", [400, 403, 406])
-def test_a_round_in_which_a_tail_begins_still_takes_its_nearest_record(running, path, lines):
+@known_issue("a file's end is read early only if no unread line may be a header")
+def test_a_live_overload_goes_before_its_own_backlog_though_that_has_a_remark(running, path):
+    bench, logger = running
+    write(path, logger, PIER, range(PAST - 100))
+    append(path, "logger restarted\n")
+    write(path, logger, PIER, range(PAST - 100, PAST))
+    write(path, logger, PIER, [PAST], 900)
+    verdicts_before_the_overload(bench)
+    with symptom():
+        assert unread_bytes(bench) > path.stat().st_size / 2
+
+
+def test_a_tail_keeps_the_order_of_autumn_s_two_hours(begin, path):
+    start_s = datetime(2027, 10, 30, 21, tzinfo=UTC).timestamp()
+    bench, logger = begin(at=PAST, start_s=start_s, more='[readings]\ntime_zone = "Europe/Berlin"')
+    logger.stamp = lambda n: f"{datetime.fromtimestamp(start_s + 30 * n, ZoneInfo('Europe/Berlin')):%F %T}"
+    write(path, logger, range(8), range(PAST - 30))
+    assert_all_saved(bench, logger, range(8), range(PAST - 30))
+
+
+@pytest.mark.parametrize("first", [1, 4, 7])
+def test_a_round_in_which_a_tail_begins_still_takes_its_nearest_record(running, path, first):
     bench, logger = running
     fast = Logger(bench.history.site, logger.start_s + 30 * PAST - 3 * 400)
     fast.step_s = 3
-    write(path, fast, range(4, 8), range(lines))
+    write(path, fast, range(4, 8), range(first, 400))
     while bench.step():
         bench.now_s += 10
     bench.run(70)
     bench.save()
     saved = {x.time_ms: values_of(x)[4].value for x, _ in bench.saved if 4 in values_of(x) and not x.rivals}
-    assert all(saved[1000 * (fast.start_s + 3 * n)] == fast.values(n)[4] for n in range(0, lines, 10))
+    assert all(saved[1000 * (fast.start_s + 3 * n)] == fast.values(n)[4] for n in range(10, 400, 10))
 
 
 def test_a_fast_logger_s_backlog_gives_the_same_verdicts_with_its_tail_first(begin, path, monkeypatch):
