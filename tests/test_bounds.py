@@ -45,6 +45,18 @@ def test_a_small_loggers_backlog_takes_under_twenty_times_its_size_in_the_spool(
     assert added_bytes < 20 * path.stat().st_size
 
 
+@known_issue("each round takes some hundred bytes in the spool, however few its records are")
+def test_a_single_gauge_s_backlog_takes_under_twenty_times_its_size_in_the_spool(tmp_path):
+    site, path = wired_site(tmp_path / "site"), tmp_path / "pier.csv"
+    path.write_text("time,H1\n" + "".join(f"{START_S + 30 * n},600\n" for n in range(1000)))
+    with closing(Bench(tmp_path / "feed", site, path, now_s=START_S + 30_000)) as bench:
+        empty_bytes = stored_bytes(bench.spool.db)
+        assert len(bench.run(70)) == 1000
+        added_bytes = stored_bytes(bench.spool.db) - empty_bytes
+    with symptom():
+        assert added_bytes < 20 * path.stat().st_size
+
+
 def late_logger(tmp_path, sensors):
     """A feed that has made a round, and the way to give it eight gauges' records from before that."""
     site, path = wired_site(tmp_path / "site", sensors), tmp_path / "pier.csv"

@@ -1,0 +1,66 @@
+# Live records go before the feed's backlogs
+
+## The problem
+
+A logger of eight gauges delivered four days, which is 0.5 MB, to a feed of 6,000 sensors. A live overload then paged after 21 to 96 s, and the spool took 3.4 GB.
+
+- The feed judged nothing while any piece was unread, and read all pieces in one line.
+- Each round that had a record stored a cell for every sensor. So reading, which should be the quick part, wrote 144 KB for each line of 43 bytes.
+- A block's medians were made in one call, on the thread that judges.
+
+## Where the time goes
+
+The figures are from `benchmarks.feed_backlog`.
+
+## The design
+
+| change | its own gain | its cost |
+|---|---|---|
+| A round stores only the cells that have records, and an arrival reads only its own (`stored_rounds.py`) | A day of eight gauges among 6,000 is read in 0.09 s, where it took 2.8 s, and its rounds take 0.8 MB, where they took 415 MB | None found. Rounds of 0.5.0 are read as they are |
+| Each source has a queue for its bulk and one for the rest, and they share each slice (`queues.py`). Rounds are judged between slices | Another logger's overload waits for one slice, however long the backlog is | A round beside an unread backlog lacks its sensors, which are `awaited` and give a late verdict |
+| Late rounds just before the head go before older ones | A live record that is a few seconds late no longer waits for thousands of late verdicts | Gauges that are judged out of order give no reports of motion or learning for the older rounds |
+| A live overload passes over a long wait of rounds (`Rounds._next_places`) | After a day's stop of 6,000 sensors, the page comes after 25 s, where the rounds took 52 s | Those rounds become late verdicts, so they raise no `unreached` alarm |
+| The end of a long queue is read first (`tails.py`) | That page comes after 4.2 s. Behind 58 MB of its own logger it comes after 1.9 s, where it took 32 s | An overload in the round in which a tail begins can leave a fast logger's round with a record that is not its nearest |
+| Medians are made a chunk of columns at a time | A block of 60,000 sensors holds up live rounds for 1.8 s at most, out of 7.8 s in all | Each chunk reads all of the block's rounds, which is two thirds of its time at that size |
+| The book of medians stores runs of columns and no absent temperatures, and compresses its batches | That day's medians take 0.7 MB, where they took 4.1 MB | None found |
+
+The day of eight gauges now takes 610 bytes a round, which is 14 times its lines of 43 bytes. About 380 of those do not depend on the gauges, so a single gauge takes 27 times its lines of 15 bytes.
+
+Reading JSON had become slower than in 0.5.0. Like records now share their header, a topic's level needs no JMESPath, and no garbage is sought amid a slice, which alone had taken a fifth of the time.
+These are CPU times in µs a message, the least and the greatest of four runs of `benchmarks.feed_reading` in turn, on a busy machine:
+
+| form | 0.5.0 | before | after |
+|---|---|---|---|
+| flat | 75 to 84 | 85 to 126 | 36 to 62 |
+| ChirpStack | 64 to 85 | 127 to 148 | 70 to 90 |
+
+## Options that lost
+
+| option | why |
+|---|---|
+| A late verdict of peaks ahead of its round, in place of the leap | Not built. The alarms place a late verdict from the future before all others, and its reading would be served twice |
+| Judging every ready round between slices | Not built. Two loggers' backlogs would make partial rounds, and twice the verdicts |
+| The shortest queue first, with a queue for each file | Not built. A folder of daily files would be read in the order of their sizes |
+| zlib for the list of a round's columns | Tried. It took 10 ms a round of 60,000 sensors, which was a ninth of judging. Runs of equal steps take under 1 ms |
+| Judging only a late round's own columns | Not built. The feed takes 41 CPU-seconds for the four days, but each station takes 56 to 67, so the backlog would end no sooner |
+
+## What went wrong on the way
+
+Reading a tail first changed answers in three ways. `benchmarks.feed_trials` showed each, once slices and pieces were shrunk to a few hundred bytes: 18 of its first 53 seeds failed.
+
+- **Autumn's hours were swapped.** A tail's lines waited among the held ones, and the backlog's then queued behind them. Such a piece now stays where it is.
+- **A round took a fast logger's wrong record,** as the tail began within it. That round now waits for the rest, unless an overload ends its wait.
+- **A clock that was set back passed for a fast logger.** The tail must not make its backlog look late, so it stored no latest times. They are now kept apart until the backlog is read.
+
+With those slices, seeds still fail where an overload ends the wait of a tail's first round. With that taken out, one of 84 failed: a new spool read a file again, and a round that the log covered
+kept the first record that came, and not the nearest. That gave one further verdict of true readings.
+
+## What stands in the way
+
+- **A file is copied into the spool before its end is read.** That goes at 150 MB a second at best, and a broker's queue comes only in its own order.
+- **A line that may be a header bars a tail** until the backlog has been read up to it, at about 3 MB a second.
+- **A new spool reads the whole log before it judges,** and so does one after a restore.
+- **The table `late` keeps 100 bytes for each late verdict.** The log finds a late verdict only by its digest, and a forgotten round needs its verdicts. A bound needs an index by time at the stations.
+- **Judging still takes time for every sensor in each round:** 1.7 ms for eight gauges among 6,000.
+
+Two other tables needed no new bound. `blanks` is pruned with the rounds' records. Batches of medians under a lost revision pass to the revision that takes its place, and a wired gateway makes no further ones.
