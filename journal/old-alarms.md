@@ -37,4 +37,16 @@ Three made-up years of 100 events a day on 6,000 sensors, once, in CPU time on a
 | One sensor's last 100 events | 1.6 ms | 38 ms |
 | One sensor's last 100 alarms, as its panel asks | 2.1 ms | 81 ms |
 
-A sensor's panel opens at most a hundred files, however old the log is. Alarms that have cleared but that nobody has acknowledged are still listed, and so stay in memory.
+A sensor's panel opens at most a hundred files, however old the log is.
+
+## What left later
+
+Actions, unacknowledged alarms and the events of alarms that stand [all grew without a bound](bugs/actions-and-returned-alarms-stayed-in-memory.md). They now go to the same files.
+
+| what | how it is found | why so |
+|---|---|---|
+| A returned alarm | Each file counts its own, and the list merges them in. An action on one brings back all of that file's | A list of those that were acknowledged since would itself grow |
+| An action that no event in memory names | By the file's range of notes, or by four bytes of its key's checksum | A key stands for ever, and a new one must not open every file |
+| A busy alarm's events, but for its first, its last 20 actions and its last of each kind | One row in memory gives the alarm's range of events | The judge and the list read only what stays. A file's own list of sensors would miss those that the alarm gains later |
+
+At first those events left only after a week, and once delivered. But 3,000 moving outliers make 1,000 a round, so they now leave by their number, and the webhook reads them from the files.

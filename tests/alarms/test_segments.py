@@ -4,17 +4,18 @@ import os
 import random
 import shutil
 from contextlib import closing
+from itertools import product
 
+import numpy as np
 import pytest
 from msgspec import msgpack
 
-from harness.known import known_issue, symptom
-from harness.web.fake import FakeBackend, Log, indexed, save_findings, served
+from harness.web.fake import FakeBackend, Log, decide_exactly, indexed, save_findings, served
 from harness.web.helpers import answered, small_site
-from oddspan.alarms import chronology
+from oddspan.alarms import chronology, panel
 from oddspan.alarms.findings import Started, as_notes
-from oddspan.alarms.notes import Act, ActionStamp, Delivered, encode_note
-from oddspan.history import histories, old_alarms, snapshot
+from oddspan.alarms.notes import Act, ActionStamp, Delivered, Pin, encode_note
+from oddspan.history import episodes, histories, old_alarms, snapshot
 from oddspan.history.episodes import TimeWindow
 from oddspan.history.index import AlarmIndex
 from oddspan.legacy.convert import LogConversion
@@ -30,6 +31,7 @@ def small_segments(monkeypatch):
     monkeypatch.setattr(chronology, "_MOST_RANGES", 2000)
     for name, value in ("FILE_EVENTS", 60), ("KEPT_ROUNDS", 30), ("_FILING_ROUNDS", 10):
         monkeypatch.setattr(old_alarms, name, value)
+    monkeypatch.setattr(panel, "_ENDED_ROUNDS", 30)
 
 
 def patchy(log, rounds, seed=0):
@@ -128,8 +130,11 @@ def test_alarms_that_are_closed_do_not_make_a_stations_index_grow(tmp_path):
     assert many - few < 600 * 50
 
 
-def eventful(log, rng, episodes):
-    """Alarms come and go, one stands, and operators also act on those that closed long ago."""
+def eventful(log, rng, count, is_busy=False):
+    """Alarms come and go, one stands, and operators also act on those that closed long ago.
+
+    If they are busy, they leave most that have returned, and keep shelving one that stands for a while.
+    """
 
     def caught_up():
         while index.taken != (log.tip.rounds, log.tip.notes) or index.owes:
@@ -139,7 +144,7 @@ def eventful(log, rng, episodes):
         return index
 
     index = save_findings(log)
-    for _ in range(episodes):
+    for _ in range(count):
         first, sensor = rng.randrange(1, 30), rng.randrange(30, 40)
         log.save(outliers=[0, sensor], unreached=[(first, min(first + rng.choice([1, 9]), 30))], times=10)
         log.save(outliers=[0], times=11)
@@ -147,10 +152,16 @@ def eventful(log, rng, episodes):
         stamp = ActionStamp(0, 10**9 + 1000 * rng.randrange(50))
         for alarms, how in (
             (tuple(index.tracker.resettable()), {"reset": True}),
-            (tuple(each.id for each in index.open_alarms() if each.state == "returned"), {}),
+            (tuple(each.id for each in index.open_alarms() if each.state == "returned" and not is_busy), {}),
             ((rng.choice(ended),), rng.choice([{}, {"rounds": 5}, {"stamp": stamp}])),
         ):
             log.save_note(encode_note(Act(rng.randbytes(8), alarms, "", "", **how)))
+        if is_busy:
+            busy = rng.choice([(*ended[:1],), ended[3:4], ended[-1:]])
+            for _ in range(8):
+                log.save_note(encode_note(Act(rng.randbytes(8), busy, "", f"{rng.random()}", rounds=1)))
+                log.save_note(encode_note(Pin(rng.randbytes(8), 3, rng.random() < 0.5, "", "")))
+                log.save(outliers=[0], times=2)
         yield caught_up()
 
 
@@ -179,6 +190,54 @@ def test_old_alarms_read_the_same_from_their_files_as_from_memory(tmp_path, seed
     assert [*past(indexed(log, path), seed)] == [*past(indexed(log), seed)]
 
 
+def listings(index, log):
+    for state, offset, limit in product([None, "returned", "new"], [0, 3, 25], [0, 1, 10, 1000]):
+        yield index.listed(state, offset, limit), index.listed(state, 0, limit, f"unreached-{offset}")
+    yield index.counts(), index.tally(lambda each: (each.state, each.origin.alarm.kind))
+    yield index.listed(None, 0, 1000, resettable=False), index.pinnings(5, 1000)
+    for act in (*log.notes_of(Act), *log.notes_of(Pin)):
+        yield index.act(act.nonce), index.act_in(index.first_with(act.nonce) or 0)
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("OLD_ALARM_SEEDS", 3))))
+def test_returned_alarms_old_actions_and_spilled_events_read_the_same_from_files(tmp_path, monkeypatch, seed):
+    log, folder, path = Log(small_site(tmp_path)), tmp_path / "derived.histories", tmp_path / snapshot.FILE
+    monkeypatch.setattr(old_alarms, "_LEAST_SPILLED", 2)
+    monkeypatch.setattr(old_alarms, "FILE_EVENTS", 20)
+    for _ in eventful(log, rng := random.Random(seed), 40, is_busy=True):
+        if rng.random() < 0.5:
+            with closing(filed(log, folder, path)) as index:
+                index.save(path)
+    index, whole = indexed(log, path), indexed(log)
+    assert all(map(index._old.files, ["returned", "first IS NULL", "first AND first_raised IS NULL"]))
+    assert [*past(index, seed), *listings(index, log)] == [*past(whole, seed), *listings(whole, log)]
+
+
+def test_an_alarm_that_returned_long_ago_is_acknowledged_once_for_a_key_of_any_age(tmp_path):
+    log, folder, path = Log(small_site(tmp_path)), tmp_path / "derived.histories", tmp_path / snapshot.FILE
+
+    def states():
+        save_findings(log)
+        with closing(filed(log, folder, path)) as index:
+            index.save(path)
+            return [index.alarm(f"unreached-{each}").state for each in (9, 31)], index.counts()["returned"]
+
+    for _ in range(40):
+        log.save(unreached=[(1, 2)], times=11)
+        log.save(times=11)
+    assert states() == (["returned", "returned"], 40)
+    assert "unreached-9" not in save_findings(log).memory.panel.alarms
+    log.save_note(encode_note(Act(b"key", ("unreached-9",), "", "")))
+    for number in range(200):
+        log.save_note(encode_note(Pin(b"%d" % number, 3, True, "", "")))
+        log.save(times=2)
+    assert states() == (["closed", "returned"], 39)
+    log.save_note(encode_note(Act(b"key", ("unreached-31",), "", "")))
+    log.save()
+    with closing(filed(log, folder, path)) as index:
+        assert index.alarm("unreached-31").state == "returned"
+
+
 @pytest.mark.parametrize("harm", ["a bit", "swapped", "deleted", "unwritable"])
 def test_no_harm_to_the_files_of_old_alarms_changes_a_stations_events(tmp_path, harm):
     with served(small_site(tmp_path), tmp_path) as cluster:
@@ -205,18 +264,54 @@ def test_no_harm_to_the_files_of_old_alarms_changes_a_stations_events(tmp_path, 
         assert answered(f"{cluster.urls[0]}/api/events", limit=1000) == truth
 
 
+def deliveries(index, after):
+    while found := index.next_changes(after):
+        after = found[0]
+        yield found, index.site_at(after).revision
+
+
+def flood(log, rounds):
+    """Ten outliers leap on in every third round, and each time rise again."""
+    for _ in range(rounds):
+        leaps = log.tip.rounds // 3
+        readings = np.append(np.zeros(30), 10_000 * np.arange(1, 11) + 10**6 * leaps)
+        log.save(decide_exactly(log.site, log.tip.rounds, readings))
+
+
+def test_outliers_that_keep_moving_do_not_make_a_stations_index_grow(tmp_path, monkeypatch):
+    def events_after(rounds):
+        flood(log, rounds)
+        with closing(filed(log, tmp_path / "derived.histories")) as index:
+            return index.progress.filed.mark.events, index._value("SELECT count(*) FROM events")
+
+    for name in "KEPT_ROUNDS", "_FILING_ROUNDS":
+        monkeypatch.setattr(old_alarms, name, 10**6)
+    monkeypatch.setattr(old_alarms, "_FILING_FILES", 2)
+    log = Log(small_site(tmp_path))
+    saved, held = events_after(600)
+    assert saved > 1900 and held < 600
+
+
+def test_a_webhook_that_is_added_after_a_flood_gets_the_events_that_have_left_memory(tmp_path, monkeypatch):
+    monkeypatch.setattr(episodes, "FIRST_DELIVERY_ROUNDS", 200)
+    log, folder, path = Log(small_site(tmp_path)), tmp_path / "derived.histories", tmp_path / snapshot.FILE
+    flood(log, 300)
+    save_findings(log)
+    with closing(filed(log, folder, path)) as index:
+        index.save(path)
+    log.note_start()
+    index, whole = filed(log, folder, path), indexed(log)
+    assert index._old.files("lifted")
+    assert [*deliveries(index, None)] == [*deliveries(whole, None)] != []
+
+
 @pytest.mark.parametrize("delivered", [0, 100])
 def test_what_the_webhook_has_yet_to_get_is_delivered_however_old_it_is(tmp_path, delivered):
-    def deliveries(index, after):
-        while found := index.next_changes(after):
-            after = found[0]
-            yield found
-
     log = Log(small_site(tmp_path))
     for name in "ab":
         log.save_note(msgpack.encode(Started(name, 1_800_000_000_000_000, True)))
     *_, whole = eventful(log, random.Random(0), 40)
-    after = [None, *(sequence for sequence, _ in deliveries(whole, None))][delivered]
+    after = [None, *(sequence for (sequence, _), _ in deliveries(whole, None))][delivered]
     if after:
         log.save_note(encode_note(Delivered(after)))
     index = filed(log, folder := tmp_path / "derived.histories")
@@ -230,7 +325,6 @@ def index_bytes(log, folder):
     return (folder / snapshot.FILE).stat().st_size
 
 
-@known_issue("an alarm that has cleared is listed until it is acknowledged, and so stays in memory")
 def test_cleared_alarms_that_nobody_acknowledges_do_not_make_a_stations_index_grow(tmp_path):
     def size_after(alarms):
         for number in range(alarms):
@@ -240,11 +334,9 @@ def test_cleared_alarms_that_nobody_acknowledges_do_not_make_a_stations_index_gr
 
     log = Log(small_site(tmp_path))
     few, many = size_after(50), size_after(150)
-    with symptom():
-        assert many - few < 300 * 50
+    assert many - few < 300 * 50
 
 
-@known_issue("every action stays in memory, and so do its events while its alarm stands")
 def test_old_actions_do_not_make_a_stations_index_grow(tmp_path):
     def size_after(actions):
         for _ in range(actions):
@@ -255,5 +347,4 @@ def test_old_actions_do_not_make_a_stations_index_grow(tmp_path):
     log, rng = Log(small_site(tmp_path)), random.Random(0)
     log.save(outliers=[4], times=3)
     few, many = size_after(100), size_after(1000)
-    with symptom():
-        assert many - few < 1000 * 20
+    assert many - few < 1000 * 20

@@ -7,14 +7,15 @@ from msgspec.structs import replace
 import oddspan
 from harness.creeping import FIRST_DAY, creeping_site, live, sound_months
 from harness.processes import oddspan as command
-from harness.web.fake import decide, served
+from harness.web.fake import FakeBackend, decide, served
 from harness.web.helpers import answered, eventually, http
 from harness.web.receiver import changes, receiving
 from harness.web.reports import words
 from oddspan.alarms.drifts import DAY_MS, DriftCheck, StoredDrift
 from oddspan.alarms.findings import Started
 from oddspan.api.models import Alarm
-from oddspan.history import snapshot
+from oddspan.history import old_alarms, snapshot
+from oddspan.history.index import AlarmIndex
 from oddspan.paging.alerts import alert_of
 
 SENSORS = 8
@@ -112,6 +113,17 @@ def test_a_reset_starts_the_past_afresh_so_that_only_further_damage_rises(cluste
     live(cluster, MONTHS, range(120, 160))
     (second,) = listed(cluster)
     assert (second["sensors"]["names"], second["raised"]) == (["S2"], "2027-05-08T00:00:00Z")
+
+
+def test_the_checks_still_know_of_a_reset_once_old_alarms_have_left_memory(cluster, tmp_path, monkeypatch):
+    act(cluster, "reset", round=cluster.tip.rounds - 1)
+    live(cluster, MONTHS, range(60, 62))
+    for name, value in ("FILE_EVENTS", 1), ("KEPT_ROUNDS", 0), ("_FILING_ROUNDS", 0):
+        monkeypatch.setattr(old_alarms, name, value)
+    index = AlarmIndex(None, lambda: cluster.history)
+    index.histories.folder = tmp_path / "old"
+    index.read_through(FakeBackend(cluster), cluster.tip.rounds, cluster.tip.notes)
+    assert [each.state for each in index.drift_alarms()] == ["closed"]
 
 
 def test_a_check_that_has_missed_an_active_alarm_raises_no_second_one(cluster):

@@ -45,7 +45,7 @@ _ABSENCES: Final = {
 _NO_FEED: Final = -1
 """No feed's clock has this id."""
 Find = Callable[[str], StoredAlarm | None]
-"""Looks up an id that the panel lacks: that of a closed alarm, or another name of any."""
+"""Looks up an id that the panel lacks: that of a closed or long returned alarm, or another name of any."""
 
 
 class Panel(Struct, omit_defaults=True):
@@ -151,15 +151,27 @@ class Panel(Struct, omit_defaults=True):
             self.ended_ms.pop(str(self.ended.pop(0)[0]), None)
 
     def restate(self, alarm: StoredAlarm) -> None:
+        self._keep(alarm, alarm.state != "closed")
+
+    def _keep(self, alarm: StoredAlarm, is_kept: bool) -> None:
         name, tag = alarm.id, alarm.tag
         names = [each for each in self.tagged.pop(tag, ()) if each != name]
-        if alarm.state == "closed":
-            self.alarms.pop(name, None)
-        else:
+        if is_kept:
             self.alarms[name] = alarm
             names.append(name)
+        else:
+            self.alarms.pop(name, None)
         if names:
             self.tagged[tag] = names
+
+    def _forget_returned(self) -> None:
+        """Only an act can change one that returned long ago, and it finds that as it finds a closed one."""
+        stop = self._round - _ENDED_ROUNDS
+        for alarm in [
+            each for each in self.alarms.values() if each.cleared is not None and each.cleared < stop
+        ]:
+            if alarm.state == "returned":
+                self._keep(alarm, False)
 
     def resume(
         self, rounds: int, site: Site, notes: int = 0, own: dict[str, StoredAlarm] | None = None
@@ -199,6 +211,7 @@ class Panel(Struct, omit_defaults=True):
         step = self.tracker.take(decision, site, self._heed(self.paged.__contains__))
         step.cleared.update(dict.fromkeys(self.uncleared))
         self.uncleared = []
+        self._forget_returned()
         self.paged = {name: round for name, round in self.paged.items() if round > decision.round}
         freed, events = self._unshelve(self._over_with_round(site))
         events += self._events_of(step) + self._unmute(freed, None)

@@ -3,8 +3,10 @@
 import heapq
 import sqlite3
 import sys
-from collections.abc import Iterator
+from collections import Counter
+from collections.abc import Callable, Iterator
 from itertools import chain
+from operator import itemgetter
 from typing import Any, Final, NamedTuple
 
 import msgspec
@@ -21,14 +23,13 @@ from oddspan.alarms.works import Booking
 from oddspan.api.models import AlarmState, ChangeKind
 from oddspan.history.histories import Histories
 from oddspan.history.ledger import PIN, SPACING, STATES, Filed
-from oddspan.history.old_alarms import OldAlarms
+from oddspan.history.old_alarms import SHOWN_ACTIONS, OldAlarms, OldFile
 from oddspan.log.decision import Ranges
 from oddspan.site.history import History
 from oddspan.site.model import Site
 
 FIRST_DELIVERY_ROUNDS: Final = 2880
 """A webhook that is added to an old log starts this many rounds back."""
-SHOWN_ACTIONS: Final = 20
 _OF_SENSOR: Final = "(SELECT alarm FROM members WHERE block IN (SELECT value FROM json_each(:blocks)))"
 _FILES_OF_SENSOR: Final = "SELECT file FROM old_members WHERE block IN (SELECT value FROM json_each(:blocks))"
 _OPEN_IN: Final = """(SELECT number FROM events INDEXED BY by_alarm WHERE alarm IN (
@@ -36,6 +37,10 @@ _OPEN_IN: Final = """(SELECT number FROM events INDEXED BY by_alarm WHERE alarm 
         UNION SELECT id FROM alarms WHERE ended_by NOT NULL
         UNION SELECT alarm FROM events WHERE number >= :first
     ) UNION SELECT number FROM events INDEXED BY by_alarm WHERE alarm > 'works-' AND alarm < 'works.')"""
+_SPILLED_OPEN_IN: Final = """(last >= :first OR alarm IN (
+        SELECT id FROM alarms WHERE state < 4 AND cleared IS NULL OR ended_by NOT NULL
+        UNION SELECT alarm FROM events WHERE number >= :first
+    ))"""
 _ALARM: Final = msgspec.msgpack.Decoder(StoredAlarm)
 _EVENT: Final = msgspec.msgpack.Decoder(StoredEvent)
 _WORKS: Final = msgspec.msgpack.Decoder(WorksEvent)
@@ -108,6 +113,7 @@ class Episodes:
         self._history = history
         self.progress = progress
         self.histories = Histories(db, progress.runs)
+        self._tallies: dict[OldFile, Counter[tuple[str, ...]]] = {}
 
     @property
     def memory(self) -> JudgeState:
@@ -138,17 +144,23 @@ class Episodes:
 
     def act(self, nonce: bytes) -> tuple[bytes, str | None] | None:
         """The note that was saved with this nonce, and why it took no effect, if so."""
-        query = "SELECT body, refusal FROM acts WHERE nonce = ?"
-        row: tuple[bytes, str | None] | None = self._db.execute(query, (nonce,)).fetchone()
-        return row
+        note = self.first_with(nonce)
+        return None if note is None else self._act("body, refusal", note)
 
     def first_with(self, nonce: bytes) -> int | None:
-        note: int | None = self._value("SELECT min(note) FROM acts WHERE nonce = ?", nonce)
-        return note
+        query = "SELECT note FROM acts WHERE nonce = ?"
+        rows = chain.from_iterable(each.execute(query, (nonce,)) for each in self._old.acts_with(nonce))
+        return min((note for (note,) in rows), default=None)
 
     def act_in(self, note: int) -> bytes | None:
-        body: bytes | None = self._value("SELECT body FROM acts WHERE note = ?", note)
+        body: bytes | None = (self._act("body", note) or [None])[0]
         return body
+
+    def _act(self, columns: str, note: int) -> Any:
+        query = f"SELECT {columns} FROM acts WHERE note = ?"
+        return next(
+            filter(None, (each.execute(query, (note,)).fetchone() for each in self._old.acts(note))), None
+        )
 
     def ended_by(self, revision: int) -> dict[str, Ranges]:
         """By id, the sensors that raised each alarm."""
@@ -185,8 +197,19 @@ class Episodes:
         return next(self._episodes(tables, "id = :alarm", alarm=alarm), None)
 
     def open_alarms(self) -> list[StoredAlarm]:
+        """Without those that returned long ago, which are only `listed`."""
         query = "SELECT body FROM alarms WHERE state < 4 ORDER BY raised, id"
         return [_ALARM.decode(body) for (body,) in self._db.execute(query)]
+
+    def tally(self, labels: Callable[[StoredAlarm], tuple[str, ...]]) -> Counter[tuple[str, ...]]:
+        """Of the listed alarms. An alarm's `labels` must be the same in every call."""
+        found = Counter(map(labels, self.open_alarms()))
+        for file in self._old.files("returned"):
+            if file not in self._tallies:
+                rows = self._old.tables(file).execute("SELECT body FROM alarms WHERE state = 3")
+                self._tallies[file] = Counter(labels(_ALARM.decode(body)) for (body,) in rows)
+            found += self._tallies[file]
+        return found
 
     def drift_alarms(self) -> list[StoredAlarm]:
         """The active ones, and those that were reset."""
@@ -199,6 +222,7 @@ class Episodes:
 
     def counts(self) -> dict[str, int]:
         counts = dict(self._db.execute("SELECT state, count(*) FROM alarms WHERE state < 4 GROUP BY state"))
+        counts[3] = counts.get(3, 0) + self._value("SELECT coalesce(sum(returned), 0) FROM old_files")
         return {state: counts.get(place, 0) for place, state in enumerate(STATES[:-1])}
 
     def listed(
@@ -210,13 +234,31 @@ class Episodes:
         resettable: bool | None = None,
     ) -> list[Episode]:
         """With `after` they go by id, an order in which no action moves an alarm from one page to another."""
-        order = "ORDER BY state, raised DESC, tag" if after is None else "AND id > :after ORDER BY id"
         wanted = "" if state is None else f"AND state = {STATES.index(state)}"
         if resettable is not None:
             wanted += f" AND (id IN (SELECT value FROM json_each(:ready))) = {resettable}"
+        if after is None:
+            key, order = "state, -raised, tag, id", "ORDER BY state, raised DESC, tag, id"
+        else:
+            key, order = "id", "AND id > :after ORDER BY id"
+        query, stop = f"SELECT {key} FROM alarms WHERE state < 4 {wanted} {order} LIMIT :stop", offset + limit
         ready = msgspec.json.encode(self.memory.panel.resettable()).decode()
-        clauses = f"state < 4 {wanted} {order} LIMIT :limit OFFSET :offset"
-        return list(self._episodes(self._db, clauses, limit=limit, offset=offset, after=after, ready=ready))
+        bindings = {"stop": min(stop, sys.maxsize), "after": after, "ready": ready}
+        found: list[tuple[Any, OldFile | None]] = [(row, None) for row in self._db.execute(query, bindings)]
+        may_be_filed = limit and state in (None, "returned") and not resettable
+        for file in self._old.files("returned ORDER BY last_raised DESC") if may_be_filed else ():
+            if after is None and len(found) >= stop and found[-1][0][:2] < (3, -file.last_raised):
+                break
+            found += ((row, file) for row in self._old.tables(file).execute(query, bindings))
+            found = sorted(found, key=itemgetter(0))[:stop]
+        places, page = dict[OldFile | None, list[str]](), dict[str, Episode]()
+        for row, place in found[offset:]:
+            places.setdefault(place, []).append(row[-1])
+        for place, names in places.items():
+            tables, ids = self._old.tables(place) if place else self._db, msgspec.json.encode(names).decode()
+            own = self._episodes(tables, "id IN (SELECT value FROM json_each(:ids))", ids=ids)
+            page |= {each.alarm.id: each for each in own}
+        return [page[row[-1]] for row, _ in found[offset:]]
 
     def alarms_of(self, sensor: int, limit: int) -> list[Episode]:
         """Up to `limit` of its own, and as many that it shared: the active ones, then the newest first."""
@@ -252,8 +294,8 @@ class Episodes:
 
     def pinnings(self, offset: int, limit: int) -> list[tuple[Pin, StoredAction]]:
         """Each pinning and unpinning, the newest first."""
-        query = "SELECT body, deed FROM pins JOIN acts USING (note) ORDER BY note DESC LIMIT ? OFFSET ?"
-        rows = self._db.execute(query, (limit, offset))
+        notes = self._db.execute("SELECT note FROM pins ORDER BY note DESC LIMIT ? OFFSET ?", (limit, offset))
+        rows = (self._act("body, deed", note) for (note,) in notes)
         return [(PIN.decode(body), _DEED.decode(deed)) for body, deed in rows]
 
     def works(self, offset: int, limit: int) -> list[Planned]:
@@ -325,45 +367,73 @@ class Episodes:
                 before=min(bindings["before"], max(ends)),
                 spans=msgspec.json.encode(spans).decode(),
             )
+        order, sign = ("first", 1) if before is None else ("last DESC", -1)
+        end = f"ORDER BY number {'' if before is None else 'DESC'} LIMIT :limit"
+        # A file of spilled events cannot tell whose they are, so those alarms are chosen in memory.
+        of_spilled = f"{clauses} AND alarm IN (SELECT value FROM json_each(:spilled)) {end}"
+        spilled, spills = "1", f"{files} AND first_raised IS NULL AND last >= :low AND first <= :high"
         if alarm is not None:
             clauses += " AND alarm = :alarm"
+            spilled, files = "alarm = :alarm", "0"
         if sensor is not None:
             clauses += f" AND alarm IN {_OF_SENSOR}"
+            spilled += f" AND alarm IN {_OF_SENSOR}"
             files += f" AND number IN ({_FILES_OF_SENSOR})"
             bindings["blocks"] = self._blocks(sensor)
         if open_in:
             bindings["first"] = self.first_event(open_in)
             files += " AND last >= :first"
-            clauses += f" AND number IN {_OPEN_IN}" if bindings["after"] + 1 < bindings["first"] else ""
-        clauses += f" ORDER BY number {'' if before is None else 'DESC'} LIMIT :limit"
+            if bindings["after"] + 1 < bindings["first"]:
+                clauses += f" AND number IN {_OPEN_IN}"
+                spilled += f" AND {_SPILLED_OPEN_IN}"
+        query = f"SELECT json_group_array(alarm), min(first), max(last) FROM spilled WHERE {spilled}"
+        bindings["spilled"], bindings["low"], bindings["high"] = self._db.execute(query, bindings).fetchone()
         tables = self._db if alarm is None else self._old.tables_with(alarm) or self._db
-        page = {each.number: each for each in self._happenings(tables, clauses, **bindings)}
-        order, sign = ("first", 1) if before is None else ("last DESC", -1)
-        for file in self._old.files(f"{files} ORDER BY {order}", **bindings) if alarm is None else ():
+        page = {each.number: each for each in self._happenings(tables, f"{clauses} {end}", **bindings)}
+        for file in self._old.files(
+            f"{files} AND first_raised NOT NULL OR {spills} ORDER BY {order}", **bindings
+        ):
             nearest = min(sign * file.first, sign * file.last)
             if sum(sign * number < nearest for number in page) >= limit:
                 break
-            older = self._happenings(self._old.tables(file), clauses, **bindings)
-            page |= {each.number: each for each in older}
+            own = of_spilled if file.first_raised is None else f"{clauses} {end}"
+            page |= {each.number: each for each in self._happenings(self._old.tables(file), own, **bindings)}
         return [page[number] for number in sorted(sorted(page, reverse=sign < 0)[:limit])]
 
     def next_changes(self, after: int | None) -> tuple[int, list[NumberedEvent | NumberedWorksEvent]] | None:
         """The first delivery after the one with that number: its own number, and its events."""
         if after is None:
-            query = "SELECT sequence FROM events WHERE round >= ? ORDER BY round, number LIMIT 1"
-            sequence = self._value(query, (self.progress.filed.hooked_round or 0) - FIRST_DELIVERY_ROUNDS)
+            first = self.first_event((self.progress.filed.hooked_round or 0) - FIRST_DELIVERY_ROUNDS)
+            files = self._old.files("first_raised IS NULL AND :number BETWEEN first AND last", number=first)
+            query, after = "SELECT sequence + ? FROM events WHERE number = ?", first
         else:
-            sequence = self._value("SELECT min(sequence) FROM events WHERE sequence > ?", after)
+            files = self._old.spills(after + 1, sys.maxsize)
+            query = "SELECT min(sequence) + ?1 FROM events WHERE sequence > ?2 - ?1"
+        sequence = self._value(query, 0, after)
+        for file in files:
+            if sequence is None or file.first_sequence + file.lifted < sequence:
+                own = self._old.tables(file).execute(query, (file.lifted, after)).fetchone() or ()
+                sequence = min((each for each in (sequence, *own) if each is not None), default=None)
         if sequence is None:
             return None
-        return sequence, list(
-            self._happenings(self._db, "sequence = :sequence ORDER BY number", sequence=sequence)
+        events = (
+            self._happenings(tables, "sequence = :own", own=own) for tables, own in self._places_of(sequence)
         )
+        return sequence, sorted(chain.from_iterable(events), key=itemgetter(0))
 
     def site_at(self, sequence: int) -> Site:
         """As it was at the delivery with that number."""
-        revision: int = self._value("SELECT revision FROM events WHERE sequence = ? LIMIT 1", sequence)
-        return self._history.sites[revision]
+        query = "SELECT number, revision FROM events WHERE sequence = ? LIMIT 1"
+        _, revision = min(
+            row for tables, own in self._places_of(sequence) for row in tables.execute(query, (own,))
+        )
+        return self._history.sites[int(revision)]
+
+    def _places_of(self, sequence: int) -> Iterator[tuple[sqlite3.Connection, int]]:
+        """The tables that may have events of that delivery, each with the number that it has there."""
+        yield self._db, sequence
+        for file in self._old.spills(sequence, sequence):
+            yield self._old.tables(file), sequence - file.lifted
 
     def _value(self, query: str, *bindings: object) -> Any:
         """Of a query for one column of one row, or None if there is no such row."""
@@ -420,7 +490,7 @@ class Episodes:
                 yield NumberedWorksEvent(number, round, works, booking, self._deed(act), revision)
 
     def _deed(self, note: int) -> StoredAction:
-        return _DEED.decode(self._value("SELECT deed FROM acts WHERE note = ?", note))
+        return _DEED.decode(self._act("deed", note)[0])
 
     def _blocks(self, sensor: int) -> str:
         return str(blocks_holding(sensor, self.site.sensors))

@@ -38,7 +38,7 @@ CHECKPOINT_LISTINGS: Final = 100_000
 A large checkpoint waits for half as many as it has bytes, and so adds under half to what the rounds take.
 """
 
-_VERSION: Final = 49
+_VERSION: Final = 50
 _RECALLED_DELAYS: Final = 8
 """So many times `on_rounds` before an earlier release's checkpoint show how far its counts had got."""
 _NOTES_AT_ONCE: Final = 2048
@@ -201,7 +201,7 @@ class AlarmIndex(Episodes):
         self._commit()
 
     def _commit(self) -> None:
-        """What the webhook has yet to get stays in memory."""
+        """An alarm of which the webhook has yet to get anything stays in memory."""
         self._ledger.commit()
         filed, stop_round, last_sequence = self.progress.filed, sys.maxsize, sys.maxsize
         if filed.delivered is not None:
@@ -209,7 +209,8 @@ class AlarmIndex(Episodes):
         elif filed.hooked_round is not None:
             stop_round = filed.hooked_round - FIRST_DELIVERY_ROUNDS
         if self.histories.folder:
-            self._old.file(self.histories.folder, filed.mark.rounds, stop_round, last_sequence)
+            checkpoint = filed.checkpoint[0] if filed.checkpoint else LogPosition()
+            self._old.file(self.histories.folder, filed.mark, checkpoint, stop_round, last_sequence)
 
     def _convert(self, log: ReadableLog, rounds: int, notes: int) -> bool:
         """Returns whether it had a batch to take. The conversion is kept until its end is certain."""

@@ -140,7 +140,10 @@ class FindingTables:
         self._old.bring_back(alarms)
         db.executemany("INSERT INTO events VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)", self._events)
         db.executemany("REPLACE INTO acts VALUES (?, ?, ?, ?, ?)", self._acts)
-        db.executemany("INSERT OR IGNORE INTO acts (note, deed) VALUES (?, ?)", self._named.items())
+        for note, deed in self._named.items():
+            query = "SELECT 1 FROM acts WHERE note = ?"
+            if not any(tables.execute(query, (note,)).fetchone() for tables in self._old.acts(note)):
+                db.execute("INSERT INTO acts (note, deed) VALUES (?, ?)", (note, deed))
         db.executemany("REPLACE INTO alarms VALUES (?, ?, ?, ?, ?, ?, ?)", map(_row, alarms, alarms.values()))
         self._members += ((name, alarm.last_rise.sensors) for name, alarm in alarms.items())
         db.executemany(
@@ -224,6 +227,7 @@ class FindingTables:
             # Nothing has been sent yet, so the events so far are lifted above any earlier log's too.
             self.commit()
             self._db.execute("UPDATE events SET sequence = sequence + ?", (rise,))
+            self._db.execute("UPDATE old_files SET lifted = lifted + ?", (rise,))
         filed.sequence, filed.numbered = filed.sequence + rise, True
 
 

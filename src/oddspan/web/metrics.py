@@ -134,7 +134,7 @@ def _alarm_kinds(views: AlarmViews, index: AlarmIndex) -> Counter[tuple[str, ...
         )
         return alarm.state, rise.alarm.kind, channel, str(alarm.severity)
 
-    return Counter(map(labels, index.open_alarms()))
+    return index.tally(labels)
 
 
 async def _add_watched(scrape: _Scrape, station: WebService) -> None:
