@@ -90,6 +90,16 @@ def test_a_station_whose_alarms_are_behind_pages_a_saved_fed_round_while_the_mes
     assert [(each.reading.sensor, each.fed) for each in told(fallback, backend)] == [("S1", True)]
 
 
+def test_of_an_outlier_that_keeps_moving_it_keeps_the_first_rise_and_the_last(tmp_path):
+    log = Log(site := two_sided(tmp_path))
+    fallback, pages = fallback_of(backend := FakeBackend(log), LogLength(0, 0)), set()
+    for tick in range(30):
+        log.save(verdict(site, False, tick, [-(3 ** (tick // 3)) * 1000, *SOUND[1:]]))
+        pages |= {each.reading.value for each in told(fallback, backend)}
+    assert len(pages) == 10
+    assert [each.reading.value for each in told(fallback, backend)] == [max(pages), min(pages)]
+
+
 @pytest.mark.parametrize("saved", [0, 5], ids=["it cannot be opened", "it fails later"])
 def test_pending_verdicts_page_though_the_store_cannot_be_read(tmp_path, saved):
     def unreadable(*_):

@@ -325,7 +325,7 @@ class Course(Struct, omit_defaults=True):
             self.last_mark = self.marks[-1].instant if mark else self.last_mark
             for own in spell:
                 count, mark = max(count - own.quiet, 0), own if own.is_mark else mark
-                if not self._is_news(own, mark):
+                if own is mark or not self._is_news(own, mark):
                     count = max(count - 1, 0)
                     continue
                 if own.is_grave:

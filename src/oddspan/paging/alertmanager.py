@@ -48,7 +48,7 @@ DISK_FILLING: Final = "OddspanDiskFilling"
 LOST: Final = "Lost: the log has no such alarm, as after a restore. Nobody has acknowledged it"
 _ALERTS: Final = "/api/v2/alerts"
 _AT_ONCE: Final = 500
-"""Of the questions to the index."""
+"""Of the questions to the index, and of any step on the event loop, which carries the pair's beats."""
 
 
 class _ManagerStatus(Struct):
@@ -200,7 +200,7 @@ class Alertmanager:
         ahead = await self._fire_new(self._ahead) if goes_ahead else {}
         query = urlencode({"filter": f'log=~"{self._pager.watch.status.log}|none"'})
         reply = await self._receiver.get(f"{_ALERTS}?{query}")
-        firing = {each.identity: each for each in msgspec.json.decode(reply.body, type=list[Alert])}
+        firing = await asyncio.to_thread(_by_identity, reply.body)
         if not await self._catches_up():
             return await self._add()
         self._told = {key: when for key, when in self._told.items() if key in firing}
@@ -275,8 +275,11 @@ class Alertmanager:
             last = part[-1].labels["alarm"]
 
     async def _ahead(self) -> AsyncIterator[list[Alert]]:
-        cluster, rises = self._cluster, (each.change for each in await self._pager.ahead())
-        yield [alert_of(each, cluster, self._dashboard) for each in rises if not each.shelved]
+        cluster, rises = self._cluster, [each.change for each in await self._pager.ahead()]
+        for start in range(0, len(rises), _AT_ONCE):
+            part = rises[start : start + _AT_ONCE]
+            yield [alert_of(each, cluster, self._dashboard) for each in part if not each.shelved]
+            await asyncio.sleep(0)
 
     def _not_saving(self) -> list[Alert]:
         pager, station = self._pager, self._pager.watch.status.name
@@ -347,6 +350,14 @@ class Alertmanager:
 
         for batch in in_batches(ended(*each) for each in over):
             await self._receiver.post(msgspec.json.encode(batch), _ALERTS)
+
+
+def _by_identity(body: bytes) -> dict[Identity, Alert]:
+    """One by one, as no other thread runs while a body is decoded."""
+    alerts = (
+        msgspec.json.decode(each, type=Alert) for each in msgspec.json.decode(body, type=list[msgspec.Raw])
+    )
+    return {each.identity: each for each in alerts}
 
 
 def _says(alert: Alert) -> dict[str, str]:

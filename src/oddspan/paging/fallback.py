@@ -122,10 +122,12 @@ class FallbackAlarms:
         self._recounts: int | None = None
         """Those of the pending verdicts, if it has taken any."""
         self._raised: dict[Hashable, Ahead] = {}
+        self._last_keys: dict[Hashable, Hashable | None] = {}
+        """For each alarm with its sensors, that of its last further rise."""
 
     @property
     def raised(self) -> list[Ahead]:
-        """In the whole spell, though it may have had to begin again."""
+        """Each alarm's first and last rise in the whole spell, though it may have had to begin again."""
         return [*self._raised.values()]
 
     async def advance(self, status: Status, with_pending: bool, is_stuck: bool) -> bool:
@@ -140,11 +142,19 @@ class FallbackAlarms:
         if with_pending and not self._waiting:
             await own.take_pending()
             has_more, self._recounts = has_more or not own.is_whole, recounts
-        rises = (each.with_own_id() if own.has_gaps else each for each in own.raised)
-        self._raised |= {each.key: each for each in rises}
+        for each in own.raised:
+            self._keep(each.with_own_id() if own.has_gaps else each)
         own.raised.clear()
         self._forecast = own
         return has_more
+
+    def _keep(self, rise: Ahead) -> None:
+        """The senders go through all that is kept at each look, on the loop that carries the pair's beats."""
+        alarm = rise.page.key if rise.page else rise.key
+        if rise.key not in self._raised:
+            self._raised.pop(self._last_keys.get(alarm), None)
+            self._last_keys[alarm] = rise.key if alarm in self._last_keys else None
+        self._raised[rise.key] = rise
 
     def _begin(self, end: LogLength) -> Forecast:
         self._told = self._told or self._told_by_the_log(end)
