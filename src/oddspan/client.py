@@ -33,14 +33,13 @@ from oddspan.api.models import (
     Revision,
     Round,
     RoundsOutline,
-    RoundValues,
     SensorValue,
     SiteInfo,
     Status,
     Works,
 )
-from oddspan.api.periods import EVER_MS, NEVER_MS
-from oddspan.api.served import decode
+from oddspan.api.periods import EVER_MS, NEVER_MS, period_parameters
+from oddspan.api.served import decode, round_of
 from oddspan.api.times import iso, time_ms_of
 from oddspan.api.trends import with_histograms
 from oddspan.errors import UserError
@@ -173,7 +172,7 @@ class StationSource:
 
     def values(self, wanted: range, span_ms: tuple[int, int] = EVER_MS) -> Iterator[bytes]:
         """A station of an earlier release gives those of all times."""
-        period = _period(*span_ms)
+        period = period_parameters(*span_ms)
         with self._reading() as client:
             while wanted:
                 limit = min(len(wanted), _PAGE) if wanted.step == 1 else 1
@@ -182,8 +181,8 @@ class StationSource:
                 )
                 if not page:
                     return
-                yield from map(bytes, page[: bisect_left(page, wanted.stop, key=_round_of)])
-                wanted = wanted[_round_of(page[-1]) + 1 - wanted.start :]
+                yield from map(bytes, page[: bisect_left(page, wanted.stop, key=round_of)])
+                wanted = wanted[round_of(page[-1]) + 1 - wanted.start :]
 
     def histograms(self, wanted: range) -> Iterator[bytes]:
         with self._reading() as client:
@@ -196,7 +195,12 @@ class StationSource:
             if self._lacks(client, "sensor/values", name=sensor, limit=0):
                 return
             while page := self._page(
-                client, "sensor/values", list[SensorValue], name=sensor, after=first - 1, **_period(*span_ms)
+                client,
+                "sensor/values",
+                list[SensorValue],
+                name=sensor,
+                after=first - 1,
+                **period_parameters(*span_ms),
             ):
                 yield from page
                 first = page[-1].round + 1
@@ -253,7 +257,7 @@ class StationSource:
     def exceedances(self, since_ms: int = -NEVER_MS, until_ms: int = NEVER_MS) -> list[bytes] | None:
         """It waits for a station that is still filing them, as after an upgrade."""
         patient, found = StationSource(self._url, self._token, _FILING_S), list[bytes]()
-        query = _period(since_ms, until_ms)
+        query = period_parameters(since_ms, until_ms)
         with self._reading() as client:
             if self._lacks(client, "exceedances", limit=0):
                 return None
@@ -372,15 +376,6 @@ class StationSource:
             raise UserError(f"{failure} {_shown(self._url)}: {error}; {cause}") from None
         except (httpx.HTTPError, msgspec.DecodeError) as error:
             raise UserError(f"{failure} {_shown(self._url)}: {error}") from None
-
-
-def _period(since_ms: int, until_ms: int) -> dict[str, str]:
-    ends = {"since": since_ms, "until": until_ms}
-    return {name: iso(time_ms) for name, time_ms in ends.items() if abs(time_ms) < NEVER_MS}
-
-
-def _round_of(values: msgspec.Raw) -> int:
-    return decode(bytes(values), RoundValues).round
 
 
 def _checked(url: str) -> str:

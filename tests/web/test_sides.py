@@ -14,6 +14,8 @@ from harness.web.fake import START
 from harness.web.helpers import answered, http
 from harness.web.reports import words
 from oddspan.cli.client import TableName, export
+from oddspan.client import StationSource
+from oddspan.exports.sources import write_run
 
 SOUND, DAMAGED = np.full(9, 600.0), np.array([400.0, *[600] * 8])
 
@@ -207,6 +209,24 @@ def test_a_late_verdict_repeats_no_reading_of_its_fed_round_though_the_mesh_has_
     save(cluster, True, range(3), in_turn=False)
     for name in "S1", "S3":
         assert [each.round for each in oddspan.Results(cluster.urls[0]).values(name)] == [0, 1, 1]
+
+
+def test_a_run_s_folder_gives_all_values_though_fed_ones_lie_between_its_rounds(cluster, tmp_path):
+    save(cluster, False, range(3))
+    save(cluster, True, range(4))
+    save(cluster, False, range(3, 6))
+    (folder := tmp_path / "run").mkdir()
+    write_run(StationSource(cluster.urls[0], patience_s=60), folder)
+    for rounds in None, range(3, 5):
+        found, true = ([*oddspan.Results(each).round_values(rounds)] for each in (folder, cluster.urls[0]))
+        assert found == true
+
+
+def test_a_period_may_end_with_the_calendar(cluster):
+    save(cluster, False, range(3))
+    results = oddspan.Results(cluster.urls[0])
+    assert len([*results.round_values(results.select(start="0001-01-01", end="9999-12-31"))]) == 3
+    assert not len(results.archive(end="9999-12-31")) and not results.exceedances(end="9999-12-31")
 
 
 def test_the_values_of_a_period_are_found_though_the_mesh_came_to_it_after_the_feed(cluster):

@@ -5,8 +5,7 @@ import re
 from dataclasses import dataclass
 from typing import Any, Final, Literal, get_args
 
-from oddspan.api.periods import NEVER_MS
-from oddspan.api.times import iso
+from oddspan.api.periods import NEVER_MS, period_parameters
 from oddspan.errors import UserError
 from oddspan.protocol.medians import BLOCK_MS
 
@@ -40,8 +39,7 @@ class ArchiveQuery:
     @property
     def parameters(self) -> dict[str, Any]:
         """Those of `/api/archive`."""
-        ends = {"since": self.since_ms, "until": self.until_ms}
-        found: dict[str, Any] = {name: iso(ms) for name, ms in ends.items() if abs(ms) < NEVER_MS}
+        found: dict[str, Any] = period_parameters(self.since_ms, self.until_ms)
         found |= {"sensor": self.sensors} if self.channel is None else {"channel": self.channel}
         return found | {"interval": self.interval, "form": self.form, "compensated": self.compensated}
 

@@ -7,7 +7,7 @@ from datetime import datetime
 from itertools import chain
 from typing import Final, NamedTuple, overload
 
-from oddspan.api.times import unix_ms
+from oddspan.api.times import iso, unix_ms
 from oddspan.log.database import BrokenStoreError, DamagedRecordError
 from oddspan.log.decision import ranges
 
@@ -194,6 +194,12 @@ Rounds = range | Stretches | PeriodRounds
 def period_ms(since: datetime | None, until: datetime | None) -> tuple[int, int]:
     """Either end may be left open."""
     return unix_ms(since) if since else -NEVER_MS, unix_ms(until) if until else NEVER_MS
+
+
+def period_parameters(since_ms: int, until_ms: int) -> dict[str, str]:
+    """As a request gives them. An end that lies beyond the calendar's is left open."""
+    ends = {"since": since_ms, "until": until_ms}
+    return {name: iso(ms) for name, ms in ends.items() if unix_ms(datetime.min) <= ms < unix_ms(datetime.max)}
 
 
 def joined(parts: Iterable[range]) -> range | Stretches:

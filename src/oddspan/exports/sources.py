@@ -2,7 +2,7 @@
 
 from collections import deque
 from collections.abc import Iterator
-from itertools import groupby, islice
+from itertools import groupby, islice, takewhile
 from pathlib import Path
 from typing import TYPE_CHECKING, Final, Protocol
 
@@ -11,7 +11,7 @@ import msgspec
 from oddspan.api.archive import ArchiveQuery
 from oddspan.api.models import ChannelValues, Histograms, Overview, Round, RoundValues, Verdict
 from oddspan.api.periods import EVER_MS, NEVER_MS, stretches_in
-from oddspan.api.served import decode
+from oddspan.api.served import decode, round_of
 from oddspan.api.times import time_ms_of
 from oddspan.errors import UserError
 from oddspan.exports.tables import write_lines
@@ -105,7 +105,9 @@ class RunSource:
         return iter(())
 
     def values(self, wanted: range, span_ms: tuple[int, int] = EVER_MS) -> Iterator[bytes]:
-        lines = islice(self._lines("values"), wanted.start, wanted.stop, wanted.step)
+        # A round has a further line for each other time of the fed side.
+        numbered = ((round_of(each), each) for each in self._lines("values"))
+        lines = (each for n, each in takewhile(lambda each: each[0] < wanted.stop, numbered) if n in wanted)
         return (each for each in lines if span_ms == EVER_MS or span_ms[0] <= time_ms_of(each) < span_ms[1])
 
     def histograms(self, wanted: range) -> Iterator[bytes]:
