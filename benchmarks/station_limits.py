@@ -15,31 +15,39 @@ import numpy as np
 
 from harness.feeds import Fed, Logger, wired_site
 from harness.processes import Processes, oddspan
+from harness.web.pagers import Manager
 
-STEP_S, KINDS_OF_LINE, BATCH_CELLS = 30, 97, 3_000_000
+KINDS_OF_LINE, BATCH_CELLS = 97, 3_000_000
 
 
 class Readings:
-    """4% are missing. The first `moving` sensors lie far apart, and each goes on moving."""
+    """Some are missing at random. The first `moving` sensors lie far apart, and each goes on moving."""
 
-    def __init__(self, site, rounds, moving):
-        self.logger, self._moving = Logger(site, (int(time.time()) // STEP_S - rounds - 9) * STEP_S), moving
+    def __init__(self, site, options):
+        step_s, moving = options.round_seconds, options.moving
+        start_s = (int(time.time()) // step_s - options.rounds - 600) * step_s
+        self.logger, self._moving = Logger(site, start_s), moving
         rng, self._calm = np.random.default_rng(0), []
         for values in rng.integers(580, 620, (KINDS_OF_LINE, site.sensors - moving)).astype(str):
-            self._calm.append(",".join(np.where(rng.random(len(values)) < 0.04, "", values)))
+            self._calm.append(",".join(np.where(rng.random(len(values)) < options.missing, "", values)))
 
     def line(self, record):
-        moved = "".join(f"{1000 * n + record * (20 + n % 7)}," for n in range(2, self._moving + 2))
+        moved = "".join(f"{1000 * n + record * (300 + n % 7)}," for n in range(2, self._moving + 2))
         return f"{self.logger.stamp(record)},{moved}{self._calm[record % KINDS_OF_LINE]}\n"
 
 
 class Trial:
     def __init__(self, processes, folder, options):
-        more = f'[sources.logger]\npaths = ["{folder}/in/*.csv"]\n'
-        self.site = wired_site(folder / "site", options.sensors, STEP_S, more)
+        more = f'[feed]\nlate_seconds = 1\n[sources.logger]\npaths = ["{folder}/in/*.csv"]\n'
+        self.site = wired_site(folder / "site", options.sensors, options.round_seconds, more)
         (folder / "in").mkdir()
-        self.processes, self.folder, self.fed = processes, folder, Fed(processes, self.site)
-        self.readings, self.written = Readings(self.site, options.rounds + 600, options.moving), 0
+        self.manager = Manager(processes, folder) if options.alertmanager else None
+        if self.manager:
+            (folder / "manager.yml").write_text("{route: {receiver: nobody}, receivers: [{name: nobody}]}")
+            self.manager.start()
+        paging = ("--alertmanager", self.manager.url) if self.manager else ()
+        self.processes, self.folder, self.fed = processes, folder, Fed(processes, self.site, *paging)
+        self.readings, self.written = Readings(self.site, options), 0
         self.fed.kill("c")
 
     def figure(self, name, file, place):
@@ -59,7 +67,7 @@ class Trial:
                 ended.wait(0.05)
 
         def breaks():
-            return self.processes.log.read_text().count("no pair")
+            return (self.fed.data / "logs" / "a.log").read_text().count("no pair")
 
         sizes_mb, ended, began_s, broken = {"a": [], "b": []}, threading.Event(), time.monotonic(), breaks()
         before_s = {name: cpu_s(name) for name in sizes_mb}
@@ -81,7 +89,7 @@ class Trial:
         return (status["last_saved"] or 0) + 1 + status["late"] if status.get("serving") else 0
 
     def write(self, records):
-        """In files of a batch each, while a client polls. The feed is never more than two behind."""
+        """In files of a batch each, while a client polls. Feed and alarms are never far behind."""
         size = max(BATCH_CELLS // self.site.sensors, 1)
         for batch in (records[at : at + size] for at in range(0, len(records), size)):
             draft = self.folder / "draft"
@@ -89,6 +97,8 @@ class Trial:
             draft.rename(self.folder / "in" / f"{self.written:08}.csv")
             self.written += len(batch)
             self.await_verdicts("a", self.written - 2 * size)
+            if len(records) > 4 * size:
+                self.read("alarms")
             for old in sorted((self.folder / "in").iterdir())[:-4]:
                 old.unlink()
         self.await_verdicts("a", self.written - 1)
@@ -132,6 +142,12 @@ def play(trial, options):
     for first in range(5, options.rounds, options.every):
         with trial.phase(f"to round {(stop := min(first + options.every, options.rounds)):,}"):
             trial.write(range(first, stop))
+    with trial.phase("until the alarms are served"):
+        trial.read("alarms")
+    if trial.manager:
+        with trial.phase("until each has just one alert"):
+            while sum("sensor" in each["labels"] for each in trial.manager.firing()) != options.moving:
+                time.sleep(3)
     with trial.phase("filing"):
         trial.await_rest()
     for path in "values?limit=1000", "sensor/values?name=H1", "sensor/trend?name=H1", "archive?format=csv":
@@ -158,8 +174,11 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--sensors", type=int, default=6000)
     parser.add_argument("--rounds", type=int, default=600)
+    parser.add_argument("--round-seconds", type=int, default=30)
+    parser.add_argument("--missing", type=float, default=0.04, help="the share of readings")
     parser.add_argument("--late", type=int, default=0, help="verdicts from before the first round")
     parser.add_argument("--moving", type=int, default=0, help="outliers that keep moving")
+    parser.add_argument("--alertmanager", action="store_true", help="page a real one")
     parser.add_argument("--every", type=int, default=5000, help="rounds between two lines")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as scratch, Processes(scratch) as processes:

@@ -265,6 +265,8 @@ class SavedReadings:
 
     def _last_until(self, time_ms: int, stop: int) -> int:
         """The last round before `stop` that is no later than that, or else round 0."""
+        if stop and self._round_ms(stop - 1) <= time_ms:  # As for any live verdict.
+            return stop - 1
         blocks = np.flatnonzero(np.array(self._earliest_ms[: -(-stop // BLOCK_ROUNDS)]) <= time_ms)
         for block in map(int, blocks[::-1]):
             times_ms = self._block(first := block * BLOCK_ROUNDS)
