@@ -16,6 +16,7 @@ from harness.web.reports import words
 from oddspan.cli.client import TableName, export
 from oddspan.client import StationSource
 from oddspan.exports.sources import write_run
+from oddspan.log.notes import KEEPS_PLACES, OPENING
 
 SOUND, DAMAGED = np.full(9, 600.0), np.array([400.0, *[600] * 8])
 
@@ -209,6 +210,17 @@ def test_a_late_verdict_repeats_no_reading_of_its_fed_round_though_the_mesh_has_
     save(cluster, True, range(3), in_turn=False)
     for name in "S1", "S3":
         assert [each.round for each in oddspan.Results(cluster.urls[0]).values(name)] == [0, 1, 1]
+
+
+def test_fed_values_that_0_5_0_saved_keep_their_rounds_and_later_ones_stay(cluster):
+    cluster.save_note(b"", f"{OPENING}a-None")
+    save(cluster, False, range(4))
+    save(cluster, True, [1])
+    cluster.save_note(b"", f"{OPENING}a-None{KEEPS_PLACES}")
+    save(cluster, False, range(4, 8))
+    save(cluster, True, [2])
+    save(cluster, False, range(8, 10))
+    assert [each.round for each in oddspan.Results(cluster.urls[0]).values("S1")] == [4, 7]
 
 
 def test_a_run_s_folder_gives_all_values_though_fed_ones_lie_between_its_rounds(cluster, tmp_path):

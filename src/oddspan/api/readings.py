@@ -3,15 +3,17 @@
 A reading is a sensor, a time and a value. A late verdict is served with the round that is nearest in time,
 and adds the readings that no earlier verdict there has. Here a fed round beside a mesh counts as one of them.
 The fed side runs ahead of the mesh, so its verdicts stay with the nearest round that was saved before them.
+Those that 0.5.0 has saved keep the rounds that it gave them.
 Until the mesh has saved round 0, they are served with a stand-in for it.
 
 One round can thus have months of readings, so the unit of all work is the *moment*: one time of one round.
 """
 
+import sys
 from array import array
 from bisect import bisect_left
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from functools import lru_cache
+from functools import cache, lru_cache
 from itertools import groupby
 from typing import Final, NamedTuple, Protocol
 
@@ -23,6 +25,7 @@ from oddspan.api.periods import BLOCK_ROUNDS, EVER_MS, NEVER_MS
 from oddspan.api.times import Times
 from oddspan.log.decision import Decision, Ranges, ranges, refused
 from oddspan.log.late import FED, LATE, encoded_verdict, is_late, is_verdict
+from oddspan.log.notes import KEEPS_PLACES, OPENING
 from oddspan.log.record import Note, RoundRecord
 from oddspan.log.values import ValueTable, value_table
 from oddspan.site.model import ranges_of
@@ -105,11 +108,12 @@ class SavedReadings:
         self._rows = bytearray()
         """The `LateVerdicts` that it has taken, in the same order."""
         self._ahead: dict[int, int] = {}
-        """The rounds' own side's that are dated after the last round, with the rounds saved before each."""
+        """Those that may yet move, as they are dated after the last round, with the rounds before each."""
         self._early_ms, self._early_rounds = array("q"), array("q")
         """The fed side's times that were, in rising order, and the rounds with which they have stayed."""
         self._earliest_ms = array("q")
         """No round of each block is earlier."""
+        self._former: range | None = None
         self._last: Note | None = None
         self._saved = 0
         self._by_round: tuple[NDArray[np.int64], NDArray[np.int32]] | None = None
@@ -131,10 +135,11 @@ class SavedReadings:
         count = min(_AT_ONCE, _AT_ONCE_BYTES // last_bytes + 1, max(late - taken, 0))
         notes = [*self._notes(self._numbers[taken : taken + count])]
         self._take_rounds(max([saved, *(each.rounds_before for each in notes)]))
+        former = cache(self._former_notes)
         for index, note in enumerate(notes, taken):
             verdict = Decision.decode(encoded_verdict(note), explained=False)
             time_ms = self._times.ms_of_round(verdict.round) if verdict.time_ms is None else verdict.time_ms
-            if verdict.fed:
+            if verdict.fed and note.number not in former():
                 round = self._place_fed(time_ms, note.rounds_before)
             else:
                 round = self._place(index, time_ms, note.rounds_before)
@@ -149,6 +154,18 @@ class SavedReadings:
             self._rows += np.array(row, LATE_VERDICT).tobytes()
             self._last, self._by_round = note, None
         return len(self._late) < min(late, len(self._numbers))
+
+    def _former_notes(self) -> range:
+        """Those that were saved while only earlier releases had started on this log."""
+        if self._former is None:
+            numbers = sorted(self._log.notes_named(OPENING))
+            stop = next(
+                (each.number for each in self._notes(numbers) if each.id.endswith(KEEPS_PLACES)), None
+            )
+            if stop is None:
+                return range(min(numbers, default=sys.maxsize), sys.maxsize)
+            self._former = range(numbers[0], stop)
+        return self._former
 
     def _take_rounds(self, saved: int) -> None:
         if self._saved < saved:

@@ -18,6 +18,8 @@ MAX_WAITING_NOTES: Final = 256
 NOTES_IN_A_BEAT: Final = 16
 OPENING: Final = "opening-"
 """A note whose id begins so is saved before any verdict that is still pending."""
+KEEPS_PLACES: Final = "-kept"
+"""How an opening's id ends if its release moves no fed value to a further round. 0.5.0 did."""
 
 
 class Barred(Exception):

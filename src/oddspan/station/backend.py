@@ -20,7 +20,7 @@ from oddspan.api.revocations import Revocations
 from oddspan.api.times import iso
 from oddspan.log.decision import Decision, time_of
 from oddspan.log.membership import Membership
-from oddspan.log.notes import OPENING
+from oddspan.log.notes import KEEPS_PLACES, OPENING
 from oddspan.log.queue import Queue
 from oddspan.log.record import Note, RoundRecord
 from oddspan.log.status import ReplicaStatus
@@ -68,7 +68,7 @@ def note_start(pair: ReplicaThread, name: str, has_webhook: bool) -> None:
     """
     clock_us = time.time_ns() // 1000 if has_webhook else None
     note = msgspec.msgpack.encode(Started(name, clock_us, by_majority=True))
-    pair.opening = f"{OPENING}{name}-{clock_us}"
+    pair.opening = f"{OPENING}{name}-{clock_us}{KEEPS_PLACES}"
     pair.replica_node.submit(pair.opening, note)
 
 
