@@ -47,9 +47,7 @@ def main():
         began_s, before_kb = time.process_time(), resource.getrusage(resource.RUSAGE_SELF).ru_maxrss
         assert [*StoreSource(Path(scratch, "a"), None).values(range(options.rounds)[-1:])]
         added_kb = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss - before_kb
-        print(
-            f"{options.rounds:,} rounds: {time.process_time() - began_s:.1f} CPU-s, +{added_kb // 1000} MB"
-        )
+        print(f"{options.rounds:,} rounds: {time.process_time() - began_s:.1f} CPU-s, +{added_kb // 1000} MB")
 
 
 if __name__ == "__main__":
