@@ -11,6 +11,9 @@ All figures here are from single runs on a 32-core machine at a load of 50 to 85
 | An export of six rounds beside a late day of 3,000 gauges: the peak, and another client's wait | 1,972 MB, 17 s | 191 MB, under 1 s |
 | Thirty slow readers of the archive of 6,000 sensors | 3,942 MB | 438 MB |
 | `--moving 3000 --rounds 125 --alertmanager`: the peak, and breaks of the pair | 526 MB, in both runs | 485 MB, none in one run |
+| `--sensors 60000 --rounds 520 --missing 0.001 --round-seconds 300`, with its filing | 2 GB and a break, in an earlier trial | 307 MB and none; 400 MB while the archive is read |
+| The same station without its `archive.sqlite`, under load | Not run | 363 MB |
+| An empty station beside 100,000 rounds of 1,500 sensors, under load | Not run | In the pair after 11 s |
 
 The fourth row's "before" already had the changes to the values and the index.
 
@@ -56,7 +59,8 @@ and the judge's state was level from round 9,000. So what may remain is under 10
 
 ## What is left
 
-- A start reads every late verdict and fed round once before it serves values or trends. `benchmarks.fed_year --rounds 100000` takes 4.1 CPU-seconds and 10 MB, where it took 2.5 and 6. Alarms do not wait for that.
+- A start reads every late verdict and fed round once before it serves values or trends. `benchmarks.fed_year --rounds 100000` takes 4.1 CPU-seconds and 8 MB, where it took 2.5 and 6. Alarms do not wait for that.
 - 3,000 outliers that rise again in every third round cost the judge 0.6 CPU-seconds a round, which is linear in their number. With 4% of 6,000 readings missing at random it takes about 50 ms. A backlog of such rounds is saved faster than it is judged.
+- A query of the archive goes through all of each 64 days that have any medians. So the first days of 60,000 sensors take 11 s.
 - The client decodes a long round's page whole, so its own memory grows with a past that it exports.
 - The pair's beats share the event loop with the senders and the HTTP interface. Any step of 1.5 s there breaks the pair.
