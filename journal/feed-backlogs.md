@@ -10,7 +10,39 @@ A logger of eight gauges delivered four days, which is 0.5 MB, to a feed of 6,00
 
 ## Where the time goes
 
-The figures are from `benchmarks.feed_backlog`.
+These are single runs of `benchmarks.feed_backlog`, with a feed and three stations as processes, on 32 cores that carried a load of about 50. So CPU times are up to twice those of an idle machine.
+The overload comes one second after the four days of eight gauges.
+
+| | before | after |
+|---|---|---|
+| From the overload to its page | 29.1 s | 0.3 s |
+| The feed's CPU time until then, with its start of about 3 s | 30 s | 3 s |
+| What it waited for | The feed's one thread, which was storing empty cells | The next look at the file, a slice, the pair's sync and the webhook |
+| The stations meanwhile | Waiting for the feed, with 7 to 8 s of CPU since their start | Not timed apart |
+| The spool at the page, with its write-ahead log | 3,346 MB | 11 MB |
+| Until the whole backlog is saved | Not run | 87 s, with 17 MB of spool |
+
+The least time for the page is about 0.1 s: half of the 0.1 s between two looks at a file, and four syncs. It is the backlog's end that comes last, and the stations that it waits for.
+They take 56 and 67 CPU-seconds for it, and the feed 41. In one process, a day of it costs the feed this:
+
+| phase | before | after |
+|---|---|---|
+| Reading, in one step | 2.8 s | 0.09 s |
+| Judging, in 132 steps | 5.7 s | 5.0 to 5.9 s |
+| Medians, and their longest step | 0.7 s, 0.7 s | 1.1 s, 0.5 s |
+
+At larger sizes, afterwards:
+
+| the overload is behind | size | page | the feed's memory |
+|---|---|---|---|
+| A month of its own eight gauges | 3.7 MB | 1.4 s | 110 MB |
+| A day of its own 5,000 gauges | 58 MB | 1.9 s | 195 MB |
+| A day of 6,000 sensors, with the feed's start | 69 MB | 4.2 s | 183 MB |
+| Four days of those | 277 MB | 15.7 s, before the search for headers was made quicker | 188 MB |
+| Four hours of its own 50,000 gauges, among 60,000 | 98 MB | 6.5 s | 330 MB |
+| Four hours of 60,000 sensors, with the feed's start | 125 MB | 8.6 s | 331 MB |
+
+The last of those was all saved after 88 s. By then the feed had reached 429 MB, the stations 280 MB, and the spool 652 MB.
 
 ## The design
 
@@ -23,6 +55,8 @@ The figures are from `benchmarks.feed_backlog`.
 | The end of a long queue is read first (`tails.py`) | That page comes after 4.2 s. Behind 58 MB of its own logger it comes after 1.9 s, where it took 32 s | An overload in the round in which a tail begins can leave a fast logger's round with a record that is not its nearest |
 | Medians are made a chunk of columns at a time | A block of 60,000 sensors holds up live rounds for 1.8 s at most, out of 7.8 s in all | Each chunk reads all of the block's rounds, which is two thirds of its time at that size |
 | The book of medians stores runs of columns and no absent temperatures, and compresses its batches | That day's medians take 0.7 MB, where they took 4.1 MB | None found |
+
+A station also listed all fed rounds at its start. It now counts them, which for a year's million takes 0.2 s in place of 0.6 s and 42 MB.
 
 The day of eight gauges now takes 610 bytes a round, which is 14 times its lines of 43 bytes. About 380 of those do not depend on the gauges, so a single gauge takes 27 times its lines of 15 bytes.
 
