@@ -50,9 +50,10 @@ from oddspan.feed.text import (
 )
 
 POLL_S: Final = 0.1
-STEP_BYTES: Final = 1 << 22
+STEP_BYTES: Final = 1 << 24
 """Of each source, for its new files and its bulk. Its files that have grown a little get as much."""
 BULK_BYTES: Final = 1 << 19
+MARKED_LINE_BYTES: Final = 1 << 22
 SETTLED_S: Final = 5.0
 """A last line without its end is taken once its file has not changed for so long. It may then be held."""
 WATCHED_S: Final = 10.0
@@ -110,31 +111,43 @@ class FileSources:
 
     def poll(self) -> bool:
         """Returns whether it has more to give at once."""
-        began_s, rooms = time.monotonic(), defaultdict[tuple[str, bool], int](lambda: STEP_BYTES)
+        began_s = time.monotonic()
         with self._spool.transaction():
             files, troubles = self._changed(), self._listing.troubles
-            looked_s = time.monotonic() - began_s
-            is_rewound, self._bulk = False, self._bulk_among(files)
-            for key, listed in files.items():
-                try:
-                    # A new file waits for its source's older ones, as it may lie under the header of one.
-                    own = listed.watch.source, key in self._strays or key in self._bulk
-                    if rooms[own] > 0:
-                        rooms[own] -= self._follow(key, listed, rooms[own])
-                    if rooms[own] > 0 and key in self._sums and is_packed(key[1]):  # While it lies unpacked.
-                        is_rewound |= self._sum(key, self._sums.pop(key))
-                except FileNotFoundError:
-                    pass
-                except OSError as error:
-                    troubles.append(f"cannot read {key[1]}: {error.strerror}")
-            is_rewound |= self._sum_files()
+            looked_s, self._bulk = time.monotonic() - began_s, self._bulk_among(files)
+            has_more = self._follow_all(files, troubles) | self._sum_files()
         self._unfinished = {key: each for key, each in files.items() if not self._is_done(key, each.stat)}
         self._bulk &= self._unfinished.keys()
         more = f" (and {len(troubles) - 1:,} more)" * (len(troubles) > 1)
         self._notices.state(self, printable(troubles[-1]) + more if troubles else None)
-        has_more = is_rewound or any(room <= 0 for room in rooms.values())
         self.due_s = 0 if has_more else began_s + min(max(POLL_S, 20 * looked_s), SETTLED_S)
         return has_more
+
+    def _follow_all(self, files: dict[Key, Listed], troubles: list[str]) -> bool:
+        """As far as their rooms allow. Returns whether any has more to give.
+
+        A new file waits for all older ones of its source, as it may lie under the header of one.
+        """
+        rooms, is_rewound = defaultdict[tuple[str, bool], int](lambda: STEP_BYTES), False
+        is_unpacking = False
+        for key, listed in files.items():
+            source = listed.watch.source if listed.watch.declared else ""
+            own = source, key in self._strays or key in self._bulk
+            if rooms[source, False] <= 0 or (is_unpacking and is_packed(key[1])):  # Only one lies unpacked.
+                rooms[own] = 0
+            if rooms[own] <= 0:
+                continue
+            try:
+                rooms[own] -= self._follow(key, listed, rooms[own])
+                if is_packed(key[1]) and rooms[own] <= 0:
+                    is_unpacking = True
+                elif is_packed(key[1]) and key in self._sums:  # While it lies unpacked.
+                    is_rewound |= self._sum(key, self._sums.pop(key))
+            except FileNotFoundError:
+                pass
+            except OSError as error:
+                troubles.append(f"cannot read {key[1]}: {error.strerror}")
+        return is_rewound or any(room <= 0 for room in rooms.values())
 
     def _bulk_among(self, files: dict[Key, Listed]) -> set[Key]:
         """Those that have grown by much, and a source's new ones if they are large together."""
@@ -336,7 +349,7 @@ class FileSources:
                 cursor.offset += text.size(lines)
                 cursor.row += len(taken := lines_of(pieces[-1][1]))
                 longest = text.size(max(taken, key=len, default=""))
-                cursor.line_bytes = min(max(cursor.line_bytes, longest), STEP_BYTES)
+                cursor.line_bytes = min(max(cursor.line_bytes, longest), MARKED_LINE_BYTES)
             if before.crc is not None:
                 cursor.crc = crc_of(file, before.offset, cursor.offset, before.crc)
             if cursor.offset == cursor.first:
