@@ -7,8 +7,11 @@ import pytest
 from msgspec.structs import replace
 
 from harness.sites import random_site
+from oddspan.mesh.collect.cargo import Topic
+from oddspan.mesh.gateway.absences import AbsenceTracker
 from oddspan.mesh.gateway.dispatch import DownlinkDispatch
-from oddspan.mesh.gateway.shifts import GatewayFlash, Schedule, Shifts
+from oddspan.mesh.gateway.shifts import AWAY_ROUNDS, GatewayFlash, Schedule, Shifts
+from oddspan.mesh.gateway.upkeep import Upkeep
 from oddspan.mesh.planner import escorts, fallback, foresight, repairs
 from oddspan.mesh.planner.estimates import Estimates
 from oddspan.mesh.planner.graph import Graph
@@ -126,3 +129,23 @@ def test_a_mesh_is_calm_on_measured_links_that_work(graph, made, missing, strain
     shifts = Shifts(graph, GatewayFlash(schedule, {}, measured=True))
     shifts.work(100, missing, strained, traffic, Mock())
     assert shifts.wear.is_calm == is_calm
+
+
+def turns_in_a_day(graph, missing, node, unreached=None):
+    """In how many rounds of its second day away the gateway would send it its route."""
+    absences, link = AbsenceTracker(graph), Mock(timetable=graph.timetable)
+    absences.close_round(0, absences.own - missing, unreached)
+    upkeep = Upkeep(link, Mock(shifts=Mock(graph=graph)), absences)
+    turns = 0
+    for link.round in range(2880, 5760):
+        turns += node in upkeep._due(Topic.RECEIPT, {node})
+    return turns
+
+
+def test_a_sensor_that_is_long_missing_alone_is_seldom_sent_its_route(graph):
+    assert 0 < turns_in_a_day(graph, {7}, 7) <= 3 * AWAY_ROUNDS
+
+
+def test_a_missing_region_and_another_gateways_guest_keep_their_turns(graph):
+    assert turns_in_a_day(graph, {7, *graph.neighbours(7)}, 7) == 45 * AWAY_ROUNDS
+    assert turns_in_a_day(graph, {7}, 7, unreached=[]) == 45 * AWAY_ROUNDS

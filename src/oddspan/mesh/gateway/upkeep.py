@@ -47,6 +47,8 @@ _STALE_PERIOD: Final = 8
 """A neighbour that has been missing for longer is invited once in so many rounds."""
 _ROUTE_PERIOD: Final = 64
 """A sensor that is away is sent what it is owed in a few rounds of so many."""
+_MOST_DOUBLINGS: Final = 4
+"""Of that period, for one that is missing alone. It stays under half of the time that it has been away."""
 _RECEIPT_ROUNDS: Final = 6
 """An update is sent again if it has shown no effect in so many rounds. Nine in ten have by then."""
 _URGENT_ROUNDS: Final = 2
@@ -55,9 +57,13 @@ _FEW_ORPHANS: Final = 6
 """Where more lose their parents in a round, parcels to stop those parents' invites would get lost too."""
 
 
-def _has_turn(since: int, number: int) -> bool:
-    """Those that are missing may only lack a way up. They get what they are owed now and then, together."""
-    return number - since < _ROUTE_PERIOD or number % _ROUTE_PERIOD < AWAY_ROUNDS
+def _has_turn(since: int, number: int, is_alone: bool = False) -> bool:
+    """Those that are missing may only lack a way up. They get what they are owed now and then, together.
+
+    One that is missing alone seeks a way itself, and is most likely dead. The dead pile up over the years.
+    """
+    doublings = min(_MOST_DOUBLINGS, ((number - since) // (4 * _ROUTE_PERIOD)).bit_length()) * is_alone
+    return number - since < _ROUTE_PERIOD or number % (_ROUTE_PERIOD << doublings) < AWAY_ROUNDS
 
 
 class Upkeep:
@@ -148,10 +154,9 @@ class Upkeep:
 
     def _due(self, topic: Topic, owed: Set[int]) -> set[int]:
         """Those of them to which nothing is on its way that a note of this topic would answer."""
-        since, number = self._absences.since, self._link.round
-        return {
-            node for node in owed - self._sent[topic].keys() if _has_turn(since.get(node, number), number)
-        }
+        since, alone, number = self._absences.since, self._absences.alone, self._link.round
+        waiting = owed - self._sent[topic].keys()
+        return {node for node in waiting if _has_turn(since.get(node, number), number, node in alone)}
 
     def _forget_sent(self, urgent: Set[int]) -> None:
         """No receipt can come from one that is missing, so it waits until all others have had their turn."""
