@@ -4,8 +4,10 @@ from unittest.mock import Mock, patch
 
 import pytest
 
+from harness.chance import rated
+from harness.known import known_issue, symptom
 from harness.mesh.decks import LoadedDeck
-from harness.mesh.lost_branches import FAULTS, round_with_a_lost_branch
+from harness.mesh.lost_branches import FAULTS, SENSORS, round_with_a_lost_branch
 from harness.mesh.trunks import installed, no_new_schedule
 from harness.scenes import event, played, power, unreached
 from harness.sites import random_site
@@ -33,6 +35,15 @@ def test_a_round_that_loses_a_branch_between_two_passes_is_exact_over_the_rest(t
 def test_a_hop_that_breaks_between_two_passes_costs_no_reading(tmp_path):
     decision, _ = round_with_a_lost_branch(tmp_path, FAULTS.index("cut"))
     assert not unreached(decision)
+
+
+@known_issue("where calls are rare, the escorts of the ways past an aggregator do not watch for them")
+@rated("seed", [3], further=range(6, 30, len(FAULTS)))
+def test_an_aggregator_that_dies_between_two_passes_does_not_cost_its_whole_branch(tmp_path, seed):
+    assert FAULTS[seed % len(FAULTS)] == "death"
+    decision, branch = round_with_a_lost_branch(tmp_path, seed)
+    with symptom():
+        assert unreached(decision) < branch or len(branch) < SENSORS // 6  # That may be one cluster.
 
 
 @pytest.mark.parametrize("second", [17, 19, 21])
@@ -107,3 +118,12 @@ def test_on_a_deep_mesh_a_branch_that_is_lost_between_two_passes_leaves_the_verd
     decisions = played(deck.site, *events).decisions
     assert decisions[LOADED[0] - 1].status == "complete"
     assert [decisions[number].status for number in LOADED] == ["partial"] * 2
+
+
+@known_issue("no call leaves before the fallback is over, and then a second does not fit a trunk so long")
+def test_on_a_mesh_of_40_hops_a_branch_that_is_lost_between_two_passes_leaves_the_verdict_exact(tmp_path):
+    deck = LoadedDeck(tmp_path, 240, LOADED[:1], loss=0.01, seed=0)
+    decisions = played(deck.site, *deck.cut(100, LOADED[0], 13)).decisions
+    assert decisions[-2].status == "complete"
+    with symptom():
+        assert decisions[-1].status == "partial"
