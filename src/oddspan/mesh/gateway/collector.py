@@ -139,7 +139,10 @@ class Collector:
 
     def has_heard(self, node: int) -> bool:
         """Directly, in this round."""
-        return self._parent.has_heard(node) or self._link.has_heard(node)
+        return self.has_heard_in_cells(node) or self._link.has_heard(node)
+
+    def has_heard_in_cells(self, node: int) -> bool:
+        return self._parent.has_heard(node)
 
     def standing_pass(self, routes: Mapping[int, Route], notice: ScheduleNotice | None) -> Steps[None]:
         link, timetable, route = self._link, self._link.timetable, routes[self._link.node]

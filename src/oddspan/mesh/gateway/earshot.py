@@ -4,9 +4,10 @@ It sees in each round which children it no longer hears. One that it hears all t
 complains of every round all the same, is *deaf*: their link works only one way.
 """
 
-from collections.abc import Callable, Container
+from collections.abc import Container
 from typing import Final
 
+from oddspan.mesh.gateway.collector import Collector
 from oddspan.mesh.gateway.shifts import Shifts
 from oddspan.mesh.notes import SeatTrouble
 from oddspan.mesh.routes import Route
@@ -43,7 +44,7 @@ class Earshot:
             if last.schedule == trouble.schedule == route.schedule and failures == rounds >= _DEAF_ROUNDS:
                 self._deaf[edge] = _CURED_ROUNDS
 
-    def close_round(self, has_heard: Callable[[int], bool], missing: Container[int]) -> None:
+    def close_round(self, collector: Collector, missing: Container[int]) -> None:
         """A child that it has never heard steadily may only hold another route than it believes."""
         shifts, before, self._runs = self._shifts, self._runs, {}
         graph, routes = shifts.graph, shifts.ledger.current.routes
@@ -51,7 +52,8 @@ class Earshot:
             ways, run = (routes[node].seat, routes[node].role) if node in routes else (), before.get(edge, 0)
             if not any(way and way.parent == graph.addresses[-1] for way in ways):
                 continue
-            if has_heard(node):
+            # A deaf child that is adopted elsewhere has left its seat, but still sends a copy now and then.
+            if collector.has_heard(node) if routes[node].role else collector.has_heard_in_cells(node):
                 self._runs[edge] = run + 1 if run >= 0 else _SILENT_ROUNDS
                 self._alive.discard(edge)
             elif not 0 <= run < _SILENT_ROUNDS:
