@@ -153,7 +153,7 @@ def test_a_report_lacks_a_later_fed_alarm_that_was_saved_amid_a_dated_meshs_roun
 
 
 def test_a_report_from_before_the_mesh_began_holds_nothing_against_it(cluster):
-    save(cluster, True, range(30), DAMAGED)
+    save(cluster, True, range(20), DAMAGED)
     save(cluster, False, range(90, 92))
     text = words(cluster, minute(0), minute(38))
     assert "The gravest is S1" in text and "This side was monitored all the time" in text
