@@ -17,6 +17,8 @@ A parent pays 27 for each child, which is the ruler's price of a frame, and 43 f
 So the exchange is within a sixth of its least for a family of 15. What is left to win is how many children a hub has, and that is the planner's.
 
 ## Bytes
+[A later entry](shallow-bytes.md) has whole days, and more options.
+
 Raw collection takes 230 bytes a sensor here, so 20% is 46.
 
 | points of raw | a calm shift | rounds 60 to 420 | least |
