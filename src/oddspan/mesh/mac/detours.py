@@ -199,7 +199,7 @@ class Guarded(Outgoing):
     def _is_due(self, way: Detour, now: int) -> bool:
         """Once one copy has brought no receipt, a way that has had none waits for no other.
 
-        Under fades that is so common that the further copies would cost more than they save.
+        Under fades that is common, and the further copies have shown no gain.
         """
         failed = self._spent or min(self._receipts_due, default=now) < now
         return bool(failed) and not self._link.fading and way not in self._spent
