@@ -142,4 +142,4 @@ So the target leaves almost nothing for duties. The planner lets the worst-off s
 Both were back within a round or two. I then rebooted 19 hard-working sensors of a site of 1,200, and the gateway's neighbours of a small `field` twelve times. A reboot cost 10,000 to 55,000 µC once, which is 4 to 19 over a day, and nothing lasted.
 The sites also reboot the sensors near the gateway up to 61 times as often, which may be all of the coincidence.
 
-One suspect is left. A relay that has been mended out of the trunk while it was off pays 7,500 µC a round, awaiting reports and calls, until its mend arrives. That took up to six rounds in these trials. The excess on `field` would be 250 such rounds. I did not replay that day.
+One suspect is left. A relay that has been mended out of the trunk while it was off pays 7,500 µC a round, awaiting reports and calls, until its mend arrives. That took up to six rounds in these trials. The excess on `field` would be 250 such rounds. I did not replay that day. [A later trace](errands.md) found that this sensor had kept every errand.
