@@ -43,7 +43,7 @@ These are 6,000 sensors, metered by `benchmarks.ledger` from round 240. Each run
 The limits are [those of ideal frames](what-bounds-life.md#term-by-term), and that of `field` is a leaf that senses vibration.
 
 **Why the worst were worst.** On `traffic` they are the few hubs that lead across the Wi-Fi, so the errands of half of the bridge must pass one of them. In the rain they also become escorts with many watches.
-On `field` they are the gateway's neighbours. One of the six loses its link at noon, and the mean of the six is 740 to 750, so no sharing can bring the other five under 761.
+On `field` they are the gateway's neighbours. They paid 564 to 1,119, and now pay 566 to 877. One loses its link at noon, and the five dearest average 784, so even sharing would miss 761.
 
 ## The rule
 An errand goes up to 25 hops further to spare the very worst-off sensor, and e times less far for each 50 µC that a sensor spends less. That goes by the meters, and not by the rehearsal.

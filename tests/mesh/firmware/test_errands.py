@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from harness.known import known_issue, symptom
 from harness.sites import random_site
 from oddspan.mesh.collect.cargo import Topic
 from oddspan.mesh.gateway.absences import AbsenceTracker
@@ -80,6 +81,17 @@ def test_the_worst_off_is_no_escort_and_every_hop_keeps_its_detours(graph):
     strained, calm = guarded(False), guarded(True)
     assert strained[worst].watches and not calm[worst].watches
     assert [len(each.detours) for each in calm.values()] == [len(each.detours) for each in strained.values()]
+
+
+@known_issue("a detour that still serves is kept until its shift ends, whatever its escorts pay")
+def test_an_escort_that_has_become_the_worst_off_is_relieved_within_its_shift(graph):
+    tries = Estimates(graph).tries()
+    routes = drafted(graph, Wear(graph), tries).routes
+    worst = next(node for node in graph.neighbours(graph.root) if routes[node].watches)
+    wear, _ = worn_ring(graph, worst, True)
+    routes |= finish(escorts.guard(graph, tries, wear.outlook(), routes, (), Traffic()))
+    with symptom():
+        assert not routes[worst].watches
 
 
 def test_the_fallback_leaves_the_worst_off_by_new_ways_for_a_few_sensors(graph):
