@@ -116,7 +116,7 @@ def lost_beside_an_outage(folder, seed):
 
 
 @LATE_CALL
-@rated("seed", range(12), symptoms=6, further=range(12, 30))
+@rated("seed", range(12), symptoms=6, further=range(12, 40))
 def test_a_gateways_outage_on_a_wrong_survey_costs_its_neighbours_under_one_sensor_in_a_hundred(
     tmp_path, seed
 ):
@@ -128,18 +128,20 @@ def test_a_gateways_outage_on_a_wrong_survey_costs_its_neighbours_under_one_sens
 @pytest.mark.parametrize("first", [12, 26])
 @rated("seed", range(14), misses=6)
 def test_a_gateways_outage_on_a_wrong_survey_usually_costs_its_neighbours_little(tmp_path, first, seed):
+    """This only keeps the known issue above from getting worse."""
     lost = lost_beside_an_outage(tmp_path, first + seed)
     with usually():
         assert lost <= 0.01
 
 
-@rated("seed", range(8), misses=3)
+@rated("seed", range(8), misses=1)
 def test_a_revision_on_a_wrong_survey_costs_no_sensor_that_it_does_not_touch(tmp_path, seed):
     channels = {"a": {"k": 3, "top": 5}, "b": {"k": 3, "top": 5, "resolution": 2}}
     random_site(tmp_path, "strip", 1000, rounds=24, degree=16, channels=channels)
     edit_site(tmp_path, tmp_path / "revisions/14", toml={"resolution = 2": "resolution = 4"})
     site = load_site(tmp_path)
     decisions = play(site, events=wrong_survey(site), seed=seed).decisions[14:]
+    assert not any(sensor % 2 == 0 for sensor in unreached(decisions[-1]))
     with usually():
         assert sum(sensor % 2 == 0 for each in decisions for sensor in unreached(each)) == 0
 

@@ -160,11 +160,12 @@ def test_a_sensors_state_fits_on_poor_links_that_the_survey_got_wrong(tmp_path):
 
 
 @pytest.mark.parametrize("first", range(0, 24, 6))
-@rated("seed", range(6), misses=2)
+@rated("seed", range(6), misses=1)
 def test_a_bridge_that_the_survey_got_wrong_is_covered_by_its_sixth_round(tmp_path, first, seed):
     """The installed schedule now and then loses a branch. Stricter tests show that known issue."""
     events = wrong_survey(site := bridge(tmp_path / "site"))
     last = played(site, *events, rounds=6, seed=first + seed).decisions[-1]
+    assert last.covered / site.sensors > 0.5
     with usually():
         assert last.covered / site.sensors > 0.95
 

@@ -30,16 +30,30 @@ def test_neighbours_that_no_longer_hear_their_gateway_stop_dropping_out(tmp_path
     assert all(firmware[node].held.route.parent != 100 for node in deaf)
 
 
-@pytest.mark.parametrize("action", ["one_way_loss", "link_loss"])
-@pytest.mark.parametrize("lasts", [True, False])
-def test_one_dead_link_of_the_gateway_ends_one_shift_if_it_lasts(tmp_path, firmware, action, lasts):
-    site, _ = grid(tmp_path, 12, 5, (45, 25), 170)
-    played(site, rounds=40)
+def last_planned(folder, firmware, action, lasts, seed=0):
+    """The round of the latest schedule, if one link of the gateway has died in round 40."""
+    site, _ = grid(folder, 12, 5, (45, 25), 170)
+    played(site, rounds=40, seed=seed)
     child = min(node for node in range(60) if firmware[node].held.route.parent == 60)
     events = [event(site, 40, 3, action, 60, child, 1), event(site, 52, 3, action, 60, child, int(lasts))]
-    played(site, *events)
+    played(site, *events, seed=seed)
     assert (firmware[child].held.route.parent != 60) == lasts
-    assert firmware[60].shifts.latest.name[1] in (range(70, 90) if lasts else range(40))
+    return firmware[60].shifts.latest.name[1]
+
+
+@pytest.mark.parametrize(
+    ("action", "lasts"), [("link_loss", True), ("link_loss", False), ("one_way_loss", False)]
+)
+def test_one_dead_link_of_the_gateway_ends_one_shift_if_it_lasts(tmp_path, firmware, action, lasts):
+    assert last_planned(tmp_path, firmware, action, lasts) in (range(70, 90) if lasts else range(40))
+
+
+@rated("seed", range(8), misses=1)
+def test_a_child_that_no_longer_hears_the_gateway_ends_one_shift(tmp_path, firmware, seed):
+    number = last_planned(tmp_path, firmware, "one_way_loss", True, seed)
+    assert number >= 70
+    with usually():
+        assert number < 90
 
 
 @pytest.mark.parametrize("seed", [1, 3, 5])

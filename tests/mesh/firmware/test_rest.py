@@ -29,7 +29,7 @@ def test_reboots_and_their_invites_do_not_wake_a_mesh_that_has_no_gateway(tmp_pa
         assert max(air_bytes[70:]) < air_bytes[29] / 10
 
 
-@rated(("ahead", "seed"), product([12, 11, 10], [0]), misses=2, retrials=[1, 2])
+@rated(("ahead", "seed"), product([12, 11, 10], [0]), misses=1, retrials=[1, 2])
 def test_a_start_that_a_dead_gateway_never_announced_costs_no_reading_after_its_return(
     tmp_path, firmware, ahead, seed
 ):
@@ -39,6 +39,7 @@ def test_a_start_that_a_dead_gateway_never_announced_costs_no_reading_after_its_
     events = power(site, [site.sensors], death, 9, "off") + power(site, [site.sensors], death + 20, 9, "on")
     result = played(site, *events, rounds=death + 55, seed=seed)
     assert {firmware[node].held.route.schedule[1] >= 0 for node in range(site.sensors)} == {True}
+    assert not unreached(result.decisions[-1])
     with usually():
         assert sum(len(unreached(each)) for each in result.decisions[death + 25 :]) == 0
 

@@ -54,7 +54,7 @@ def test_the_mesh_is_whole_again_after_its_links_have_changed(tmp_path, kind, se
     assert {each.status for each in decisions[50:]} == {"complete"}
 
 
-@rated(("layout", "seed"), product([1, 2], range(3)), misses=3)
+@rated(("layout", "seed"), product([1, 2], range(3)), misses=1)
 def test_the_mesh_is_whole_again_after_a_gateway_has_been_added(tmp_path, layout, seed):
     _, decisions = revised(tmp_path, "add_gateway", layout, rounds=60, radio_seed=seed)
     whole = [each.status == "complete" for each in decisions[50:]]

@@ -255,7 +255,7 @@ def test_the_hand_back_on_a_bridge_loses_no_round_one_sensor_in_a_hundred(tmp_pa
     assert max(len(unreached(each)) for each in decisions[17:]) <= 6000 // 100
 
 
-@rated(("ahead", "seed"), product(range(4, 9), [0]), misses=2, retrials=[1, 2])
+@rated(("ahead", "seed"), product(range(4, 9), [0]))
 def test_a_change_of_shift_that_a_dead_gateway_had_announced_costs_no_reading(
     tmp_path, firmware, ahead, seed
 ):
@@ -264,6 +264,7 @@ def test_a_change_of_shift_that_a_dead_gateway_had_announced_costs_no_reading(
     start = firmware[400].shifts.ledger.coming.start
     counts = missing(site, *away(site, 400, start - ahead), seed=seed)
     assert counts[start - ahead] > 100
+    assert counts[-1] == 0
     with usually():
         assert sum(counts[start:]) == 0
 
