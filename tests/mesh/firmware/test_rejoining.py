@@ -33,7 +33,7 @@ def test_99_in_100_are_back_within_ten_rounds_of_a_power_cut(tmp_path, mesh, gat
 
 
 @known_issue("not traced")
-@rated("seed", range(6), symptoms=5, further=range(6, 10))
+@rated("seed", range(6), symptoms=3, further=range(6, 10))
 def test_a_crew_that_changes_a_twentieth_of_the_batteries_costs_only_those_readings(tmp_path, seed):
     site, rng = random_site(tmp_path, "strip", 600, rounds=60, degree=14), np.random.default_rng(0)
     visits = dict(enumerate(np.sort(rng.choice(600, 30, replace=False)).tolist(), 20))
@@ -46,8 +46,10 @@ def test_a_crew_that_changes_a_twentieth_of_the_batteries_costs_only_those_readi
     assert set().union(*map(unreached, decisions)) >= {*visits.values()}
     assert decisions[-1].status == "complete"
     assert np.mean([node not in unreached(decisions[number + 4]) for number, node in visits.items()]) > 0.75
+    lost = sum(len(unreached(each) - {*visits.values()}) for each in decisions)
+    assert lost <= 39
     with symptom():
-        assert sum(len(unreached(each) - {*visits.values()}) for each in decisions) == 0
+        assert lost == 0
 
 
 def test_a_parent_invites_a_child_from_its_first_silent_round_unless_links_fade():
