@@ -54,7 +54,7 @@ The fallback takes three tenths of it, and in full only for senders that lead 12
 | `field` 8101 | 2,640 | 1,119; 877 | 710; 707 | 330; 332 | 10.85%; 10.87% | 65,294; 66,604 |
 | `traffic` 8101, before the rain | 2,040 | 1,035; 940 | 890; 846 | 392; 215 | 11.8%; 12.0% | 39,959; 39,960 |
 | The same, with the rain | 2,520 | 1,128; 1,070 | 885; 926 | 375; 335 | 12.1%; 12.7% | 65,238; 66,508 |
-| `traffic` 8102, before the rain | 1,800 | 1,072; 1,074 | 891; 891 | 414; 291 | 13.3%; 13.6% | 24,686; 25,026 |
+| `traffic` 8102, before the rain | 2,040 | 1,020; 995 | 867; 885 | 410; 267 | 13.4%; 13.6% | 34,030; 34,108 |
 
 The last three columns count from the fork. Errands include 66 of idle listening, and nearly all lacking readings are those of the dead.
 
