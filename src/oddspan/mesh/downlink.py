@@ -251,17 +251,17 @@ class Forwarder:
                 own for own in self.cells if not any(0 <= cell - own <= PARCEL_SLOTS for cell in due)
             ]
 
-    def retry_in_fallback(self, sweeps: int) -> None:
-        """Each parcel that is stuck is tried in every second of these. Its receiver listens there anyway.
+    def retry_in_fallback(self) -> None:
+        """Each parcel that is stuck gets one more try, in a drawn sweep. Its receiver listens there anyway.
 
-        Its one cell of the downlink may be taken in every round by another sender, or fall in a fade.
+        Its one cell of the downlink may be taken in every round, by another sender or by another parcel.
         """
         link = self._link
         for held, each in zip(self._held, self.outgoing, strict=True) if self.is_open else ():
             if held.failures or held.came < link.round - 1:
-                cells = link.timetable.fallback_cells(held.to.rank, sweeps)
+                cells = link.timetable.fallback_cells(held.to.rank, CALM_SWEEPS)
                 sweep = draw(CALM_SWEEPS, link.node, held.to.node, link.round)
-                each.slots = sorted({*each.slots, *cells[sweep::CALM_SWEEPS]})
+                each.slots = sorted({*each.slots, *cells[sweep : sweep + 1]})
 
     def give_up(self) -> None:
         """The gateway sends again whatever gets no receipt."""

@@ -49,10 +49,8 @@ from oddspan.mesh.states import (
     SensorStateMachine,
 )
 from oddspan.mesh.timetable import (
-    CALM_SWEEPS,
     CENSUS_ROUNDS,
     HELPERS_LANE,
-    MOST_SWEEPS,
     RECOUNT_PERIOD,
     RING_RANKS,
     TRAIN_LANES,
@@ -363,8 +361,7 @@ class Sensor:
         if not carrier.relay.is_called:
             taken |= yield from self._fall_back(state in TAKING and not forsaken)
         self._note_bypass(taken)
-        awaits_calls = role or carrier.relay.is_fed
-        if awaits_calls and (outcome := (yield from self._serve_calls(role, forsaken, delivered))):
+        if (role or carrier.relay.is_fed) and (outcome := (yield from self._serve_calls(role, forsaken))):
             return self._uncalled_outcome() if outcome is Outcome.NO_CALL and delivered else outcome
         if self._is_cut_off(cargo) or self._misses_its_gateway(cargo):
             return Outcome.TOLD_TO_REST
@@ -417,15 +414,13 @@ class Sensor:
         unwanted = self.link.node in self._kinds.sensors(cargo.values)
         return silent and unwanted and seat is not None and Neighbour(seat.parent, 0) in ways
 
-    def _serve_calls(self, role: TrunkRole | None, forsaken: bool, delivered: bool) -> Steps[Outcome | None]:
+    def _serve_calls(self, role: TrunkRole | None, forsaken: bool) -> Steps[Outcome | None]:
         """Returns the round's outcome, if it is an aggregator."""
         link, held, relay = self.link, self.held, self._carrier.relay
         lead = role.lead if role else held.fallback.rank * _CALL_HOP_SLOTS // RING_RANKS
-        # One that scans must be free in time for the wake-ups. Any other stays for a late call, and so does
-        # one whose parent has taken its report. It would else miss the late calls because it has missed some.
+        # One that scans must be free in time for the wake-ups. Any other stays for a late call.
         calm = self.standing.state is SensorState.ATTACHED
         hopeful = self._is_on_a_long_trunk() or (calm and self._uncalled < _SILENT_GATEWAY_ROUNDS)
-        hopeful |= role is not None and delivered and self.standing.state in TAKING
         stays = self._open_downlink() and hopeful
         if link.in_census:
             stays, link.tasks = False, (*link.tasks, Probing(link))
@@ -459,7 +454,7 @@ class Sensor:
         if sweeps and planned and not planned[0].rank and not carrier.cargo:
             sweeps = yield from self._sweeper.hear_lack(planned[0].node, sweeps)
         if not carrier.cargo:  # Readings go first.
-            self._forwarder.retry_in_fallback(MOST_SWEEPS if self.held.route.backup.fading else CALM_SWEEPS)
+            self._forwarder.retry_in_fallback()
             opened = min(sweeps, self._sweeper.sweeps(self.held.route))
             if not (messages := (yield from link.receive(self._fallback_cells(opened)))):
                 return False

@@ -12,7 +12,6 @@ meanwhile.
 
 from collections import Counter, defaultdict
 from collections.abc import Mapping, Set
-from itertools import chain
 from math import inf
 from typing import Final
 
@@ -35,8 +34,6 @@ _BREAK_ROUNDS: Final = 2
 """A break in the trunk is mended once it has lasted so long."""
 _FADE_ROUNDS: Final = 4
 """The same on measured links. Most of their breaks are fades or reboots, and detours serve meanwhile."""
-_MEMORY: Final = 0.85
-"""The weight that earlier rounds keep in a hop's share of failures."""
 _MOURNING_ROUNDS: Final = 3
 """An aggregator gets an heir once it has been missing for so long, while its members came by name."""
 _DYING_PART: Final = 100
@@ -61,8 +58,6 @@ class Mends:
         """The trunk nodes whose reports do not get through, and since which round."""
         self._cut: set[int] = set()
         """Those of them whose last reports came by no detour either."""
-        self._failing: dict[int, float] = {}
-        """The part of the last few rounds in which each was broken."""
         self._moves: dict[int, TrunkRole] = {}
         """The roles that wait for the receipts from their new ways."""
         self._issued: dict[int, int] = {}
@@ -93,10 +88,8 @@ class Mends:
         roles = self._roles()
         through = self._aggregators.of(each for each in reports if each.stray is None)
         sound = set(repairs.tidy(roles, [self._gateway, *through]))
-        strayed = {each.stray for each in reports if each.stray is not None}
-        self._shifts.note_hops(self._aggregators.of(reports), strayed | detoured)
         dead = self._dead_aggregators(roles, absent)
-        self._mend_breaks(reports, detoured, sound, self._unexplained(absent), traffic.fading)
+        self._mend_breaks(reports, detoured, sound, self._unexplained(absent))
         for node in dead:
             self._replace(node, sound, absent)
         self._advance(absent)
@@ -143,15 +136,6 @@ class Mends:
             if self._routes[role.parent].cluster:
                 break
         return way[1:] or way
-
-    def _is_surer(self, way: Mapping[int, TrunkRole], node: int) -> bool:
-        """Than that node's hop. Where links fade, that may only have had bad luck, or a late report.
-
-        So the longer it fails, the poorer a way may take its place.
-        """
-        edges = (self._shifts.graph.edges_to(child, [role.parent]) for child, role in way.items())
-        risk = 1 - 1 / self._shifts.tries[list(chain(*edges))].prod()
-        return bool(risk <= self._failing[node] ** 2)
 
     def _blame(self, node: int, parent: int) -> None:
         shifts, positions = self._shifts, self._shifts.graph.positions
@@ -216,7 +200,6 @@ class Mends:
         detoured: Set[int],
         sound: Set[int],
         absent: Mapping[int, int],
-        fading: bool,
     ) -> None:
         shifts, roles, positions = self._shifts, self._roles(), self._shifts.graph.positions
         off_trunk = {each.stray for each in reports if each.stray is not None} - sound
@@ -231,10 +214,6 @@ class Mends:
             silent -= {node for node in shifts.ledger.owed if absent.get(node, start) <= start}
         self._broken = {
             node: self._broken.get(node, self._round) for node in (strayed | silent) & roles.keys()
-        }
-        self._failing = {
-            node: (node in self._broken) + _MEMORY * (self._failing.get(node, 0) - (node in self._broken))
-            for node in roles
         }
         # Many hops seem to break in a storm, which is when the downlink can least bear their mends.
         issued = (self._routes[node].issued for node in shifts.ledger.unmended & roles.keys() - absent.keys())
@@ -252,20 +231,15 @@ class Mends:
                 if node in cut:
                     self._recast({node: self._moves[node]})
             elif self._is_settled(node) and (node in cut or (is_free and self._has_arrived(node))):
-                way = self._reattach(node, role, sound, absent)
-                if fading and not self._is_surer(way, node):
-                    continue
                 if node in strayed:
                     self._blame(node, role.parent)
-                self._issued[node] = self._round
+                self._issued[node], way = self._round, self._reattach(node, role, sound, absent)
                 if way and node not in cut and way[node].parent != self._gateway:
                     self._moves[node] = way.pop(node)
                 self._recast(way)
 
     def _guard(self, absent: Mapping[int, int], traffic: Traffic) -> None:
         shifts, routes = self._shifts, self._routes
-        if traffic.fading and shifts.ledger.coming:  # More watches for every escort would hold that up.
-            traffic = traffic._replace(passes=1)
         gone = self._gone(absent)
         lost = {node for node in gone & routes.keys() if routes[node].watches}
         lost |= {node for node in gone & routes.keys() if routes[node].role and not routes[node].detours}

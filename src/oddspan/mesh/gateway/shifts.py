@@ -21,7 +21,6 @@ from oddspan.mesh.gateway.dropouts import Dropouts
 from oddspan.mesh.gateway.logbook import Logbook
 from oddspan.mesh.gateway.median_collector import MedianLedger
 from oddspan.mesh.gateway.penalties import BLOCKED_HOPS, Penalties
-from oddspan.mesh.gateway.weather import WeatherWatch
 from oddspan.mesh.notes import SeatTrouble, receipt_for
 from oddspan.mesh.planner import fallback, schedule
 from oddspan.mesh.planner.estimates import Estimates
@@ -41,7 +40,7 @@ from oddspan.mesh.routes import (
     notice_of,
     row_of,
 )
-from oddspan.mesh.timetable import CENSUS_ROUNDS, RECOUNT_PERIOD, last_census
+from oddspan.mesh.timetable import CENSUS_ROUNDS, RECOUNT_PERIOD
 
 _PLANNING_STEPS: Final = 24
 """In one round: about half a second, for 6,000 sensors."""
@@ -247,9 +246,7 @@ class Shifts:
         """Its latest schedule guards against fades or deaths. That is dear, so it ends with them."""
         self._strained_rounds, self._lapses = 0, np.zeros(graph.size)
         self._dropouts, self.penalties = Dropouts(graph), Penalties(graph)
-        self.cuts, self._weather = Cuts(graph), WeatherWatch()
-        self._weighed = 0
-        """The first round of the last census that has been held against the earlier ones."""
+        self.cuts = Cuts(graph)
         self.wayless: set[int] = set()
         """The sensors whose ways in the fallback were all poor when it last planned."""
         self._given_up: set[int] = set()
@@ -388,17 +385,6 @@ class Shifts:
             known = (sensors | aggregators) & current.routes.keys() & self.graph.positions.keys()
             ledger.owed |= {node for node in known if current.routes[node].schedule == current.name}
 
-    def note_hops(self, reported: Set[int], failed: Set[int]) -> None:
-        """Of the trunk: the nodes whose reports have come, and those that have needed another way."""
-        routes = self.ledger.current.routes
-        roles = (
-            (node, routes[node].role) for node in sorted(reported & routes.keys() - self.ledger.unmended)
-        )
-        hops = {node: self.graph.edges_to(node, [role.parent]) for node, role in roles if role}
-        if self.ledger.current.name[1] >= 0:
-            risks = [1 - 1 / float(self.tries[edge]) for edges in hops.values() for edge in edges]
-            self._weather.close_round(len(failed & hops.keys()), risks)
-
     def note_answers(self, helper: int, sensors: list[int], number: int) -> None:
         self.cuts.note_answers(edges := self.graph.edges_to(helper, sensors), number)
         self.estimates.note_sound(edges)
@@ -432,7 +418,6 @@ class Shifts:
         are another gateway's, and need the present schedule until they have that one's.
         """
         ledger, size = self.ledger, self.graph.size
-        self._weigh_census(number)
         part = _FADING_STRAINED_PART if traffic.fading else _STRAINED_PART
         too_many = strained * part > size
         # A child whose link to it is dead keeps taking it for absent, and going to rest.
@@ -459,10 +444,9 @@ class Shifts:
             self._planning = self._plan(number, missing, traffic)
         self._dropouts.close_round(missing)
         bypassed = ledger.census < self.cuts.found < ledger.current.start
-        is_unmeasured = bypassed or (self._is_due(number) and self._lacks_a_census)
-        if (most_heard and is_unmeasured) or self._is_outdated_by_weather(number):
+        if most_heard and (bypassed or (self._is_due(number) and self._lacks_a_census)):
             self._order_census(number)
-        elif traffic.fading:  # Sensors then drop out though the links are as measured.
+        elif traffic.fading:  # A census would only measure the weather.
             self._dropouts.forget()
         elif self._doubts_its_links(number, strained * (len(missing) * _BROKEN_PART < size), missing):
             if self._left_out(missing):  # That explains it.
@@ -492,21 +476,6 @@ class Shifts:
             if len(owing) <= bearable and coming.harm(owing) <= bearable and ripe:
                 coming.start, self.undeposited = number + _NOTICE_ROUNDS, True
                 ledger.unplanned = {node for node, route in coming.routes.items() if route.cluster}
-
-    def _weigh_census(self, number: int) -> None:
-        first = last_census(max(0, number - CENSUS_ROUNDS - self.graph.report_rounds), self.ledger.census)
-        if first > self._weighed:
-            self.estimates.discount_the_past()
-            self.tries, self._weighed, self._weather = self.estimates.tries(), first, WeatherWatch()
-
-    def _is_outdated_by_weather(self, number: int) -> bool:
-        """Not while the first schedule from the last census is on its way. That may be the cure."""
-        is_near = self.notice or (self.ledger.coming and self.ledger.current.name[1] < self._weighed)
-        return self._weather.has_worsened and self._may_order(number) and not is_near
-
-    def _may_order(self, number: int) -> bool:
-        """A census."""
-        return not (self._planning or self.resurveyed or number <= max(self.not_before, self._reported))
 
     def _finds_a_cut(self, number: int, missing: dict[int, int]) -> bool:
         """Not while another schedule is about to start."""
@@ -584,7 +553,7 @@ class Shifts:
         """Not while a new schedule is about to have its chance."""
         coming = self.ledger.coming
         is_near = coming and (coming.start != UNDECIDED or number < coming.name[1] + 2 * self._lead)
-        if not self._may_order(number):
+        if self._planning or self.resurveyed or number <= max(self.not_before, self._reported):
             return False
         if is_near:
             return self._is_blocked(number, missing) and self._dropouts.ask_for_a_census(number, True)

@@ -27,10 +27,6 @@ _UNMEASURED_LOSS: Final = 0.2
 """Added once there has been a census, where a report is lacking. It may hide a link that works one way."""
 _KEPT_PROBES: Final = 34
 """Earlier censuses count as at most so many. It takes three to tell 10% of loss from none."""
-_BROKEN_LOSS: Final = 0.9
-"""A link that lost so much in either census was broken, which says nothing of the others."""
-_DRIFT_WEIGHT: Final = 2
-"""With 1, old probes would count as is best for the mean link. The trunk seeks out the most flattered."""
 _TROUBLE_TRIES: Final = 48
 """A trouble counts as at most so many probes."""
 _TROUBLE_MEMORY: Final = 0.6
@@ -48,8 +44,6 @@ class Estimates:
         self._graph = graph
         self.counts: Floats = np.zeros((COUNTS, len(graph.heads)))
         """By edge: probes and those lost, then the same for the tries of a seat."""
-        self._fresh: Floats = np.zeros((2, len(graph.heads)))
-        """That part of the first two which has yet to be held against the earlier censuses."""
         self.dead: list[int] = []
         """The edges that are so just now."""
         self.suspect: dict[int, float] = {}
@@ -62,22 +56,6 @@ class Estimates:
         memory = _KEPT_PROBES / self.counts[0, edges].clip(_KEPT_PROBES)
         self.counts[:2, edges] = memory * self.counts[:2, edges] + [tried, lost]
         self.counts[-1, edges] = np.where(tried, np.add(grades, 1), self.counts[-1, edges])
-        self._fresh[:, edges] = tried, lost
-
-    def discount_the_past(self) -> None:
-        """Once a census's reports are in. Earlier ones count for less, the more the links have changed.
-
-        A link changes in both directions, while each direction's probes have their own luck.
-        """
-        reverse, fresh = self._graph.reverse, np.minimum(self._fresh, self.counts[:2])
-        earlier, self._fresh = self.counts[:2] - fresh, np.zeros_like(fresh)
-        now, before = (lost / probes.clip(1) for probes, lost in (fresh, earlier))
-        twice = (fresh[0] > 0) & (earlier[0] > 0) & (np.maximum(now, before) < _BROKEN_LOSS)
-        change = (np.sqrt(now) - np.sqrt(before)) * (twice & twice[reverse])
-        common = max(0.0, change @ change[reverse])
-        drift = _DRIFT_WEIGHT * common / max(1e-9, change @ change - common)
-        kept = 1 / (1 + drift * (1 + earlier[0] / fresh[0].clip(1)))
-        self.counts[:2] = fresh + earlier * np.where(fresh[0] > 0, kept, 1)
 
     def note_trouble(self, child: int, parent: int, failing: float) -> None:
         """`failing` is the part of its first tries that were not confirmed."""
