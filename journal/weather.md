@@ -1,5 +1,7 @@
 # Links that sag and wander
 
+*The six rules that were pushed for this have all been taken back, and are kept as patches.*
+
 ## The problem
 When every link of a sparse bridge weakens by 3 dB and fades for seconds, the mesh loses whole arms. The bridges here have 2,500 sensors on 2 km. Their links weaken from round 240 to 360, and recover from 420 to 480.
 
@@ -16,20 +18,20 @@ At the worst, all but four sensors of each of four bridges have a path on which 
 | The gateway knows the true losses. Its new schedule has not yet arrived | 0.995 | 44% | 5.1 |
 | A schedule for the true sagged links is there in time | 0.9993 | 21% | 2.4 |
 
-The same sag without fades, on another bridge and with today's firmware, covered 0.9993.
+The same sag without fades, on another bridge and with those six rules, covered 0.9993.
 
 ## The collapse
 1. **The trunk has no margin.** To spare the worn, it takes links that lose 10 to 20% in calm weather, and 40 to 50% in the sag. Most detours then fail over half of the time.
 2. **The fades add up.** Each costs a report 200 to 300 slots, so a branch comes after the gateway has stopped waiting. After two such rounds it is no longer awaited.
-3. **Aggregators gave up on late calls** [for good](bugs/an-aggregator-that-missed-five-calls-missed-all-late-ones.md).
-4. **The gateway did not learn.** Under fades it ordered no census, and earlier ones outweighed the newest two to one.
+3. **Aggregators give up on late calls** [for good](bugs/an-aggregator-that-missed-five-calls-missed-all-late-ones.md).
+4. **The gateway does not learn.** Under fades it orders no census, and earlier ones outweigh the newest two to one.
 5. **Mends feed on themselves.** A late report looks like a break. One trunk grew from 58 nodes to 102, and the sum of its losses from 3.4 to 18.
 6. **The cure comes late.** A parcel has one or two chances for each hop in a round, so a schedule takes 50 to 130 rounds. Repeated mends take its room, and it is thrown away if a branch stays missing meanwhile.
 
-Point 4 has the two rules below. Most of the gain has come from [the changes to late branches](lost-branches.md).
+All six points are open. The gain so far has come from [the changes to late branches](lost-branches.md).
 
 ## Earlier censuses
-The gateway now compares each census with the earlier ones. What changes in both directions of a link is drift, and the rest is luck. The more drift, the less the earlier ones count.
+With [this patch](patches/earlier-censuses-count-for-less.patch), the gateway compares each census with the earlier ones. What changes in both directions of a link is drift, and the rest is luck. The more drift, the less the earlier ones count.
 Cells are the sum of a trunk's true losses, on paper.
 
 | weight of the drift | 0, as before | 1 | 4 | Only the newest counts |
@@ -41,7 +43,7 @@ Cells are the sum of a trunk's true losses, on paper.
 The weight is 2.
 
 ## A census when the weather turns
-Under fades of 3 s, a hop needs a detour about 1.5 times as often as its link loses frames. The gateway orders a census once that rate has been 1.6 times as high as just after the last one, in most of 24 rounds.
+Under fades of 3 s, a hop needs a detour about 1.5 times as often as its link loses frames. With [this patch](patches/census-when-links-weaken.patch), the gateway orders a census once that rate has been 1.6 times as high as just after the last one, in most of 24 rounds.
 On a bridge with restless links and no fades it ordered none in 518 rounds. A new trunk can set it off, since its links are those that the census flattered.
 
 One bridge of 2,000 sensors had links that wander by 1.4 dB over three hours and sag by 2 dB in the sun. This fork of rounds 301 to 1,119 had all rules of this entry but the steeper costs, the new detours and those for a missing region.
@@ -59,9 +61,9 @@ Three more rules looked good in forks, and were pushed together.
 
 | rule | its gain in a fork |
 |---|---|
-| A stuck parcel is tried in four sweeps of the fallback | 95 routes were owed after 40 rounds, against 606. A second bridge gained little |
-| A hop is moved only to a way that is surer than it has been | The trunk grew to 83 nodes, against 104 |
-| No escort gets more watches while a schedule is on its way | It spares 300 mends, and 250 routes that were sent again |
+| [A stuck parcel is tried in four sweeps of the fallback](patches/stuck-parcels-take-four-sweeps.patch) | 95 routes were owed after 40 rounds, against 606. A second bridge gained little |
+| [A hop is moved only to a way that is surer than it has been](patches/mends-only-to-surer-ways.patch) | The trunk grew to 83 nodes, against 104 |
+| [No escort gets more watches while a schedule is on its way](patches/no-watches-while-a-schedule-is-sent.patch) | It spares 300 mends, and 250 routes that were sent again |
 
 Cells are coverage, rounds that were not exact, and the share of raw. Both columns have [the changes to late branches](lost-branches.md).
 
@@ -69,6 +71,8 @@ Cells are coverage, rounds that were not exact, and the share of raw. Both colum
 |---|---|---|
 | Seed 7701 | 0.983, 6, 28% | 0.944, 15, 32% |
 | Seed 7703 | 0.983, 4, 27% | 0.897, 18, 39% |
+
+Seed 21102 covered 0.964 with them, and 0.905 at 4a966edf, which lacks the changes to late branches too.
 
 The parts were then played from round 0 in one process, on that newer firmware.
 
