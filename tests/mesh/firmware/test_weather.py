@@ -65,3 +65,13 @@ def test_a_trunk_for_fading_links_has_no_hop_that_a_sag_of_3_db_makes_lose_a_thi
     shifts = [worst_sagged_loss(wear.excess()) for _ in range(12)]
     with symptom():
         assert max(shifts) < 1 / 3
+
+
+def test_a_region_that_misses_a_census_keeps_what_was_known_of_its_links(tmp_path, firmware):
+    played(long_strip(tmp_path, 14, loss=0))
+    shifts = firmware[SENSORS].shifts
+    probed, before = np.arange(shifts.graph.size) >= SENSORS // 2, shifts.estimates.counts[0].copy()
+    shifts._close_census(probed)
+    inner = ~probed[shifts.graph.tails] & ~probed[shifts.graph.heads]
+    assert before[inner].all()
+    assert (shifts.estimates.counts[0] == before)[inner].all()
