@@ -45,6 +45,7 @@ the code of its own time, and [the manual](../README.md#manual) describes today'
 ### The mesh: charge and bytes
 
 - [What bounds the worst-off sensor's life](what-bounds-life.md)
+- [Sparing the worst-off sensor its errands](errands.md)
 - [What the worst-off sensors still pay for](worst-off-sensors.md)
 - [Rations, steeper prices and side aggregators](rations-and-side-aggregators.md)
 - [What the planner charges for](planned-prices.md)
@@ -53,6 +54,7 @@ the code of its own time, and [the manual](../README.md#manual) describes today'
 - [Probes that do not collide, and a survey that is weighed by measurement](link-knowledge.md)
 - [Retrying later, confirming by the echo, and adopting orphans](mesh-cells.md)
 - [What bounds the cells](cells-floor.md)
+- [Where a shallow bridge's bytes go](shallow-bytes.md)
 - [Why the trunk lost whole branches, and what a pass costs](planned-trunk.md)
 - [The trunk's exchanges against their roofline](trunk-exchanges.md)
 - [What the trunk's waiting and its escorts could save](trunk-waiting.md)
@@ -70,6 +72,8 @@ the code of its own time, and [the manual](../README.md#manual) describes today'
 - [Detours that sleep](planned-detours.md)
 - [Heirs](planned-heirs.md)
 - [Late and lost branches](lost-branches.md)
+- [Time for the verdict](time-for-the-verdict.md)
+- [Links that sag and wander](weather.md)
 - [Finding the clock after a power cut](planned-rejoining.md)
 - [Taking over from an absent gateway](planned-takeover.md)
 - [A gateway's outage, and finding the time again](resting-without-a-gateway.md)
@@ -145,6 +149,7 @@ the code of its own time, and [the manual](../README.md#manual) describes today'
 - [A headless file follows its series, and autumn's lines keep their order](feed-heads-and-hours.md)
 - [Each of a feed's verdicts is wholly under the revision that it names](feed-revisions.md)
 - [The feed keeps its guesses for undeclared sources, as they are few of its lines](feed-size.md)
+- [Live records go before the feed's backlogs](feed-backlogs.md)
 - [Holding every fed record against the limits](fed-limits.md)
 - [Repeats of held records](held-records.md)
 - [Revisions that a restore has lost](lost-revisions.md)
@@ -182,11 +187,14 @@ the code of its own time, and [the manual](../README.md#manual) describes today'
 
 - [Where the time goes](where-the-time-goes.md)
 - [Making the medium fast](simulator-speed.md)
+- [Compiling the cells](compiled-cells.md)
 - [Fewer and warmer turns for simulated sensors](simulator-locality.md)
 - [Keeping hosts in step](host-synchronisation.md)
 - [Scale runs: what each step showed](scale-runs.md)
 - [A round with 1,000 gateways, of which 70 are mending](station-at-scale.md)
 - [A thousand simulated meshes](thousand-meshes.md)
+- [A thousand meshes, two to a core](two-meshes-to-a-core.md)
+- [A station's memory follows the readings in hand](stations-at-their-limits.md)
 - [Ten thousand gateways at one station](ten-thousand-gateways.md)
 
 ### Testing and the code's shape
