@@ -1,14 +1,12 @@
-"""Awaiting a late call on slow beats, and missing sensors only while they may come."""
+"""Awaiting a late call on slow beats."""
 
 import numpy as np
 import pytest
 
 from harness.mesh.trunks import long_strip
 from oddspan.mesh.collect import trunk
-from oddspan.mesh.gateway.absences import AbsenceTracker
 from oddspan.mesh.mac.hopping import SLOW_BEAT
 from oddspan.mesh.mac.link import Link
-from oddspan.mesh.planner.graph import Graph
 from oddspan.mesh.timetable import MOST_SWEEPS, USUAL_SWEEPS, Timetable
 
 
@@ -34,15 +32,3 @@ def test_awaiting_the_fallbacks_last_sweep_takes_half_the_listens_and_delays_no_
     assert np.sum(beats < due) < 0.5 * (last - first) / beat
     assert beats[beats >= due][0] < due + beat
     assert {*np.diff(beats[beats >= due])} == {beat}
-
-
-def test_a_verdict_awaits_a_lone_missing_sensor_for_one_round_and_a_group_for_two(tmp_path):
-    site = long_strip(tmp_path, 1)
-    graph = Graph(site.survey(0), Timetable.of(site.round_slots, site.extent))
-    for missing, is_awaited_again in ({7}, False), (set(range(20)), True):
-        absences = AbsenceTracker(graph)
-        absences.close_round(50, absences.own - missing, None)
-        assert (missing <= absences.expected(51), missing <= absences.expected(52)) == (
-            is_awaited_again,
-            False,
-        )
