@@ -201,6 +201,7 @@ the code of its own time, and [the manual](../README.md#manual) describes today'
 
 - [The fault simulation](fault-simulation.md)
 - [Chance in the tests, and their time](chance-in-the-tests.md)
+- [Rates over seeds, for the mesh's tests](rates-over-seeds.md)
 - [Checking the promises from outside](promise-check.md)
 - [The promise check on the new mesh](promise-check-new-mesh.md)
 - [The promise check with revisions](promise-check-revisions.md)

@@ -45,7 +45,7 @@ Three other designs lost on paper.
 
 In 130 rounds of lasting rain without added faults, `rough` lost 4,751 readings before and 3,413 with a draft of these changes, and no verdict in either. Its 20 worst paid 6,280 and 6,091 µC. Such runs soon diverge, so that shows only that nothing collapsed.
 
-[Answering the commonest plan](bugs/one-old-plan-had-every-cluster-asked-again.md) was tried on ten forks with one stale cluster and a load. The first pass ended in slot 2,116 for 2,197, at the median, and two verdicts were lost for three. That is little, and only one seed.
+[Answering the commonest plan](bugs/one-old-plan-had-every-cluster-asked-again.md) was tried on ten forks with one stale cluster and a load. The first pass ended in slot 2,116 for 2,197, at the median, and two verdicts were lost for three. That is little, and only one seed. It was taken back, as it lost half of a mesh in another test.
 
 ## A link breaks before a call
 
@@ -62,9 +62,10 @@ The other changes together cost `traffic`'s 20 worst 1,331 µC for 1,332 over 12
 ## Waiting
 
 Over 200 rounds of `traffic` and 100 of `rough`, no sensor came by the fallback that the round before had lacked. Sensors that were missing for the first time did, in 10 and 55 rounds, and as late as slots 1,272 and 1,509.
-So the first wait stays, and the second is only for groups of four or more. Over 120 rounds of `traffic` 22001 the mean verdict came after 10.7 s for 11.5, and both runs lost 581 readings.
+So [a trial](patches/await-no-lone-absentee.patch) kept the first wait, and gave the second only to groups of four or more. Over 120 rounds of `traffic` 22001 the mean verdict came after 10.7 s for 11.5, and both runs lost 581 readings.
+**It was taken back,** as a sensor that a revision had added was then covered a round later in all 60 draws, against 2 of 60.
 
-`python -m benchmarks.timing.mesh` played rounds 240 to 359 of `traffic` 22002. Each cell has the seconds before and after. The later run also has the same day's cheaper cells.
+`python -m benchmarks.timing.mesh` played rounds 240 to 359 of `traffic` 22002. Each cell has the seconds before and after. The later run also has the same day's cheaper cells, and that trial. Without the trial, the waits are those of the earlier run.
 
 | phase | rounds of 120 | 50% | 90% | last |
 |---|---|---|---|---|
@@ -103,4 +104,4 @@ The limit is 0.16 s, and the longest chain of these very frames is 1.1 to 1.2 s.
 - **A round with a call cannot be saved within 15 s.** The standing pass ends at 8.8 s and a pass takes over 4 s, so the call would have to leave by 10.5 s. Only a trunk that listens early allows that, at 3.5% of the worst sensors' charge,
   and only if no sensor is missing. Among 1,000 meshes some always lack one, or a branch.
 - **A late branch still holds a fleet's verdict until 13 s.** Those were installers' schedules, on which copies go in turn. Nothing here was measured on a fleet.
-- **A quarter of `traffic`'s verdicts still wait in vain.** No node can tell a sensor that has just lost power from one whose reading is in the fallback.
+- **Two in five of `traffic`'s verdicts still wait in vain.** No node can tell a sensor that has just lost power from one whose reading is in the fallback.

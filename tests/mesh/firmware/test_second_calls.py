@@ -1,7 +1,10 @@
 """What a gateway makes of a round's passes, if not all of them bring the same clusters."""
 
+from types import SimpleNamespace
+
 import pytest
 
+from harness.known import known_issue, symptom
 from harness.mesh.decks import LoadedDeck
 from harness.scenes import played
 from harness.sites import random_site
@@ -9,9 +12,10 @@ from oddspan.detect.plan import blind
 from oddspan.detect.query import ChannelQuery, Query
 from oddspan.mesh.collect import cargo as cargoes
 from oddspan.mesh.collect.digest import Digest
-from oddspan.mesh.collect.reports import Label, Report
+from oddspan.mesh.collect.reports import Label, Question, Report
 from oddspan.mesh.collect.values import Kinds
 from oddspan.mesh.gateway.collector import Collector
+from oddspan.mesh.gateway.gateway import Gateway
 from oddspan.mesh.mac import frames
 from oddspan.mesh.mac.link import Link, Message
 from oddspan.mesh.routes import Route, SensorCluster
@@ -75,3 +79,13 @@ def test_a_branch_that_misses_the_first_call_and_answers_the_second_is_counted(t
     cut = deck.cut(45, 44, 9, until=22)
     decision = played(deck.site, *cut).decisions[44]
     assert (decision.status, len(decision.explanation.passes)) == ("complete", 3)
+
+
+@known_issue("unless all clusters have answered one plan, all are asked for the newest")
+def test_a_cluster_with_an_old_plan_does_not_have_all_others_asked_for_the_newest(passes):
+    old, unsent = (0, -5, 0), Question((0, 1, 0), QUERIES[2:])
+    passes.collector.questions[old] = QUERIES[1:2]
+    passes.hand(old, 2)
+    gateway = SimpleNamespace(collector=passes.collector, _plan=unsent)
+    with symptom():
+        assert Gateway._standing_queries(gateway) == passes.collector.questions[PLAN]
