@@ -4,29 +4,31 @@ python -m benchmarks.feed_trials [--first 0] [--seeds 2000] [--jobs 4] [--damage
 
 See harness/feed_trials.py for what each trial checks, and harness/feed_damage.py for the damage.
 `--limits` plays those of harness/limit_trials.py instead, with fast and hourly loggers amid overloads.
+Half of the seeds are played with small slices, so that their backlogs are read as long ones are.
 """
 
 import argparse
 import logging
 import sys
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import nullcontext
 from functools import partial
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
 from harness.feed_damage import damage
-from harness.feed_trials import Trial
+from harness.feed_trials import trial_of
 from harness.limit_trials import LimitTrial
+from harness.slices import small_slices
 
 
-def trial_of(seed, folder):
-    kinds = {"works": seed % 4 > 0, "setbacks": seed % 3 > 0, "declared": seed % 5 > 1, "turns": seed % 7 < 4}
-    return Trial(seed, folder, namesakes=seed % 11 < 4, **kinds)
+def slices_of(seed):
+    return small_slices(seed) if seed % 13 < 7 else nullcontext()
 
 
 def failure(seed, damage_every=1):
     logging.disable()
-    with TemporaryDirectory() as first, TemporaryDirectory() as second:
+    with TemporaryDirectory() as first, TemporaryDirectory() as second, slices_of(seed):
         trial = trial_of(seed, Path(first))
         try:
             trial.play()
@@ -39,7 +41,7 @@ def failure(seed, damage_every=1):
 
 def failure_of_limits(seed):
     logging.disable()
-    with TemporaryDirectory() as folder:
+    with TemporaryDirectory() as folder, slices_of(seed):
         try:
             LimitTrial(seed, Path(folder)).play()
         except Exception as error:

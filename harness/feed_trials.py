@@ -304,7 +304,8 @@ class Trial:
             bench.run(60)
             bench.now_s -= 60
             bench.save()
-            if bench.losses:  # A verdict under a later revision waits until its round is saved.
+            peak_waits = bench.spool.db.execute("SELECT 1 FROM far_peaks WHERE came_s IS NOT NULL").fetchall()
+            if bench.losses or peak_waits:  # A verdict under a later revision waits until its round is saved.
                 self._settle()
             self._lose_folder()
             bench.recover(keep_newer=False)  # An old copy has its revisions under their former numbers.
@@ -367,7 +368,9 @@ class Trial:
     def _check(self):
         bench, judged, peaks, zeros_used = self.bench, set(), set(), {}
         sites = bench.history.sites
-        revisions = {each.time_ms: each.revision for each in bench.rounds}
+        # A round that a live overload has passed over has only late verdicts.
+        verdicts = [*sorted(bench.late, key=lambda each: -each.revision), *bench.rounds]
+        revisions = {each.time_ms: each.revision for each in verdicts}
         for verdict, _ in bench.saved:
             found = set()
             for sensor, (_, steps, _) in values_of(verdict).items():
@@ -406,3 +409,8 @@ class Trial:
         assert not lost, f"{len(lost)} records were not judged, such as {lost[:4]}; {bench.warning}"
         held = re.search(r"site is revised: (\d+)", bench.warning)
         assert int(held[1] if held else 0) >= self._unfit, f"of {self._unfit} unfit lines: {bench.warning}"
+
+
+def trial_of(seed, folder):
+    kinds = {"works": seed % 4 > 0, "setbacks": seed % 3 > 0, "declared": seed % 5 > 1, "turns": seed % 7 < 4}
+    return Trial(seed, folder, namesakes=seed % 11 < 4, **kinds)

@@ -4,7 +4,7 @@ from contextlib import ExitStack, contextmanager
 from functools import partial
 from unittest.mock import patch
 
-from oddspan.feed.held import Stage
+from harness.slices import small_slices
 from oddspan.medians.book import MedianBook
 
 SPOOL_BYTES, BOOK_BYTES = 10_000, 1000
@@ -19,13 +19,6 @@ SMALL = {
     "archive.store.UNFILED_NOTES": 9,
     "archive.store.UNFILED_ROWS": 150,
     "archive.store._NOTES_AT_ONCE": 3,
-    "feed.cells._LOADED_CELLS": 100,
-    "feed.files.BULK_BYTES": 1000,
-    "feed.files.STEP_BYTES": 4000,
-    "feed.queues.STEP_BYTES": dict.fromkeys(Stage, 3000),
-    "feed.rounds.STEP_CELLS": 200,
-    "feed.tails.LONG_BYTES": 5000,
-    "feed.text.PIECE_BYTES": 1000,
     "history.index.CHECKPOINT_ROUNDS": 17,
     "history.index._NOTES_AT_ONCE": 5,
     "medians.book._CHUNK_CELLS": 50,
@@ -38,10 +31,12 @@ SMALL = {
 
 
 @contextmanager
-def bounds_for(ways):
+def bounds_for(ways, seed):
     with ExitStack() as stack:
         for name, size in SMALL.items() if "small_bounds" in ways else ():
             stack.enter_context(patch(f"oddspan.{name}", size))
+        if "small_bounds" in ways:
+            stack.enter_context(small_slices(seed))
         if "small_spool" in ways:
             stack.enter_context(patch("oddspan.feed.cells.KEPT_BYTES", SPOOL_BYTES))
             stack.enter_context(

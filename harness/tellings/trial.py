@@ -134,7 +134,8 @@ def _tell(truth, ways, plain, folder):
 
 
 def _told(truth, ways, plain):
-    with TemporaryDirectory() as folder, patch.object(StatusWatch, "TICK_S", LOOK_S), bounds_for(ways):
+    bounds = bounds_for(ways, truth.seed)
+    with TemporaryDirectory() as folder, patch.object(StatusWatch, "TICK_S", LOOK_S), bounds:
         try:
             return _tell(truth, ways, plain, Path(folder))
         except Exception:

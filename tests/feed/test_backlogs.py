@@ -248,3 +248,82 @@ def test_a_fast_logger_s_backlog_gives_the_same_verdicts_with_its_tail_first(beg
     bench.now_s -= 200
     bench.lose_folder()
     assert sliced == [(each.tick, readings(each)) for each in bench.run(200)]
+
+
+def fast_backlog(bench, logger, path, records, overloaded):
+    """Ten records a round, of which number 400 is the present's. H5 is beyond its limits in some."""
+    fast = Logger(bench.history.site, logger.start_s + 30 * PAST - 3 * 400)
+    fast.step_s = 3
+    for record in records:
+        write(path, fast, PIER, [record], 900 + record if record in overloaded else None)
+    return fast
+
+
+def own_readings(bench, sensor):
+    """By time, all that the verdicts have given as the round's own."""
+    found = {}
+    for each, _ in bench.saved:
+        if sensor in values_of(each) and not each.rivals:
+            found.setdefault(each.time_ms // 1000, set()).add(values_of(each)[sensor].value)
+    return found
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("stop", range(402, 416, 2))
+def test_an_overload_in_a_tail_is_saved_at_once_and_costs_no_round_its_nearest_record(
+    running, path, stop, restarts
+):
+    bench, logger = running
+    bench.now_s += 45
+    fast = fast_backlog(bench, logger, path, range(stop), [stop - 1])
+    while not any(899 + stop in readings(each) for each, _ in bench.saved):
+        assert bench.step()
+        bench.save()
+    assert unread_bytes(bench) > path.stat().st_size / 2
+    while bench.step():
+        bench.now_s += 20
+        if restarts:
+            bench.restart()
+    bench.run(70)
+    bench.save()
+    saved = own_readings(bench, 5)
+    assert all(saved[fast.start_s + 3 * n] == {fast.values(n)[5]} for n in range(0, stop, 10))
+    assert not any(each.rivals and each.reason != PEAKS for each, _ in bench.saved)
+
+
+def test_a_round_in_which_a_slice_ends_takes_its_nearest_record_though_an_overload_ends_its_wait(begin, path):
+    bench, logger = begin(path.parent, at=PAST, more=LIMITS)
+    bench.now_s -= 30 * 25
+    fast = fast_backlog(bench, logger, path, range(151), ())
+    write(path.with_name("live.csv"), logger, LIVE, [PAST - 25])
+    bench.run(70)
+    bench.now_s += 30 * 25 - 70
+    fast_backlog(bench, logger, path, range(151, 401), ())
+    write(path.with_name("live.csv"), logger, LIVE, range(PAST - 24, PAST))
+    write(path.with_name("live.csv"), logger, LIVE, [PAST], 900)
+    while bench.step():
+        bench.now_s += 70
+    bench.run(70)
+    bench.save()
+    saved = own_readings(bench, 5)
+    assert all(saved[fast.start_s + 3 * n] == {fast.values(n)[5]} for n in range(0, 401, 10))
+
+
+@pytest.mark.parametrize("replayed", [0, 300], ids=["new", "behind lines that the log has"])
+def test_a_live_overload_has_no_round_of_an_unread_backlog_refused(begin, path, monkeypatch, replayed):
+    monkeypatch.setattr(rounds, "LEAP_ROUNDS", 2000)
+    monkeypatch.setattr(rounds, "STEP_CELLS", 2000)
+    bench, logger = begin(at=replayed, more=LIMITS)
+    write(path, logger, range(8), range(replayed + 1))
+    bench.run(16)
+    bench.save()
+    bench.now_s += 30 * (PAST - replayed)
+    write(path, logger, range(8), range(replayed + 1, PAST))
+    write(path, logger, range(8), [PAST], 900)
+    bench.lose_folder() if replayed else bench.restart()
+    verdicts_before_the_overload(bench)
+    assert unread_bytes(bench) > path.stat().st_size / 2
+    assert_all_saved(bench, logger, range(8), range(PAST))
+    assert all(
+        each.covered == 8 for each in bench.rounds if each.time_ms <= 1000 * logger.start_s + 30_000 * PAST
+    )

@@ -3,7 +3,8 @@
 import pytest
 
 from harness.feed_damage import damage
-from harness.feed_trials import Trial
+from harness.feed_trials import Trial, trial_of
+from harness.slices import small_slices
 
 
 @pytest.mark.parametrize(
@@ -88,3 +89,9 @@ def test_a_file_that_was_seen_with_only_its_head_is_not_taken_for_a_later_one(tm
 @pytest.mark.parametrize("seed", [505, 509, 513, 517, 528])
 def test_each_record_of_loggers_whose_files_have_one_name_is_judged_once_or_held(tmp_path, seed):
     Trial(seed, tmp_path, turns=True, namesakes=True).play()
+
+
+@pytest.mark.parametrize("seed", [19, 22, 29, 41, 58, 68, 69, 118, 8082])
+def test_each_record_is_judged_once_or_held_though_every_backlog_takes_many_slices(tmp_path, seed):
+    with small_slices(seed):
+        trial_of(seed, tmp_path).play()

@@ -13,6 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from oddspan.feed import extremes, rivals
+from oddspan.feed.backlogs import Backlogs
 from oddspan.feed.lateness import Lateness
 from oddspan.feed.notices import Notices
 from oddspan.feed.spool import FeedSpool, Layer
@@ -75,6 +76,9 @@ class Taken(NamedTuple):
     def only(self, chosen: Chosen) -> "Taken":
         return self if chosen.all() else Taken._make(each[chosen] for each in self)
 
+    def valued(self) -> "Taken":
+        return self.only(~np.isnan(self.values))
+
 
 @dataclass
 class OpenRound:
@@ -84,13 +88,15 @@ class OpenRound:
     touched_s: float
     covered: Chosen
     doubted: Chosen
-    """Readings that came behind later ones, in the place of forgotten ones. The log shows if they are new."""
+    """Readings that came out of turn, in the place of forgotten ones. The log shows if they are new."""
     unheard: Chosen
     """The sensors of which no verdict has had a record, not even one without a reading."""
     cells: Cells
     """By column and layer."""
     recalled: NDArray[np.float64] | None = None
     """Readings that only the log has, less their baselines. They are never stored."""
+    awaits_backlog: bool = False
+    """Some of its records are withheld, and `cells` lacks them."""
 
     def only(self, columns: Chosen) -> "OpenRound":
         """As if no other sensor had a record."""
@@ -156,8 +162,6 @@ class RoundRecords:
         self.news_s = now_s
         """When the last record of the newest round came."""
         self.lateness = Lateness(spool, now_s)
-        self.cut: set[int] = set()
-        """The rounds in which a tail begins, so that a sensor's nearest record may still be unread."""
         self.stirred = Places()
         """The rounds that have had records since they were held against the limits."""
 
@@ -176,10 +180,12 @@ class RoundRecords:
             self._spool.remember("columns", self.names)
         self.width, self.round_us = len(known), site.round_slots * SECOND_US // SLOTS_PER_SECOND
         self.lateness.revise(site, self.width)
+        self.backlogs = Backlogs(self._spool, self.width)
         self.latest_us = np.zeros(self.width, np.int64)
         """By column, the time of its latest record."""
         self._last_us = np.zeros((2, LAYERS, self.width), np.int64)
         """Of the last record that was read in its turn, and of the last in a tail."""
+        self.begin_tail()
         self._resolutions = self.spread(site.gauging(np.arange(site.sensors))[-1])
 
     def spread(self, by_number: NDArray[_Each]) -> NDArray[_Each]:
@@ -196,6 +202,7 @@ class RoundRecords:
 
     def begin_tail(self) -> None:
         self._last_us[1] = 0
+        rivals.begin_tail(self._spool.db)
 
     def end_tails(self) -> None:
         """All that they have passed has been read."""
@@ -233,8 +240,6 @@ class RoundRecords:
         new["value"], new["label"], new["celsius"] = taken.values, taken.labels, taken.celsius
         self._keep_blanked(taken, places)
         gaps_us = rivals.gaps_us(times, sensors, self._last_us[int(is_a_tail), layer])
-        if is_a_tail:
-            self.cut.update(places[(gaps_us == times) & (new["offset_s"] > 0)].tolist())
         # A fast logger's record comes soon after the one before, or with the very same time.
         returns, apart = gaps_us != 0, ((gaps_us < 0) | (gaps_us >= self.round_us)) & (gaps_us != times)
         behind = rivals.behind(self._spool.db, layer, times, sensors, is_a_tail)
@@ -311,6 +316,7 @@ class RoundRecords:
         count, db = len(stored), self._spool.db
         cells, records = np.r_[np.arange(count), slots], np.concatenate([stored, came.new])
         behind, apart = (np.r_[np.zeros(count, bool), each] for each in (came.behind, came.apart))
+        is_sure = np.r_[~touched.doubted, np.ones(len(slots), bool)]
         remoteness = _remoteness(records)
         remoteness[:count][touched.fixed(layer)] = -1
         order = np.lexsort((remoteness, cells))
@@ -323,7 +329,9 @@ class RoundRecords:
             lost, won = pairs[:, own]
             whose, offsets = touched.columns[cells[lost]], records["offset_s"][lost]
             spares = rivals.Spares(db, place, layer)
-            is_rival = (behind[lost] != behind[won]) | apart[np.maximum(lost, won)]
+            is_rival = ((behind[lost] != behind[won]) & is_sure[np.minimum(lost, won)]) | apart[
+                np.maximum(lost, won)
+            ]
             found = np.flatnonzero(is_rival & ~spares.has(whose, offsets) & ~spares.are_fast(whose))
             found = found[np.unique(whose[found], return_index=True)[1]]
             rivals.keep(db, layer, place, whose[found], records[lost[found]], now_s)
@@ -345,7 +353,9 @@ class RoundRecords:
         for index in np.flatnonzero(gaps >= self._resolutions[sensors])[:1]:
             when, name = as_datetime(self.time_us(places.item(index))), self.names[sensors[index]]
             self._notices.warn(f"{name} has two values for {when:%F %T} UTC; its round takes the first")
-        doubted = touched.covered[slots[best]] & behind[best] & (layer == Layer.READINGS)
+        times = self.time_us(0) + places[best] * self.round_us
+        is_early = self.backlogs.lack(layer, sensors[best], times) & (new["offset_s"][best] != 0)
+        doubted = touched.covered[slots[best]] & (behind[best] | is_early) & (layer == Layer.READINGS)
         touched.store(layer, slots[best], doubted, now_s)
         if layer == Layer.READINGS and len(best) and (last := places.item(best[-1])) >= state.newest:
             state.newest, state.newest_us, self.news_s = last, self.time_us(last) - self.round_us, now_s
@@ -361,6 +371,10 @@ class RoundRecords:
         covered, doubted, unheard = map(self.unpacked, blobs[:3])
         cells = SparseCells.decode(*blobs[3:]).table(self.width)
         return OpenRound(place, opened_s, touched_s, covered, doubted, unheard, cells)
+
+    def withheld(self, this: OpenRound) -> Chosen:
+        """The columns for which a nearer record may be unread."""
+        return self.backlogs.withheld(self.time_us(this.place), this.cells) & (this.doubted | ~this.covered)
 
     def reopen(self, place: int, columns: Chosen) -> None:
         """For these sensors' readings, which no verdict has taken."""

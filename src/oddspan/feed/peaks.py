@@ -77,6 +77,8 @@ class LimitWatch:
         """The round's verdict has been made. Its peaks may now follow."""
         self._due_s.pop(this.place, None)
         self._cells.stirred.discard(this.place)
+        if this.awaits_backlog and self._passed(self._cells.load(this.place)).any():
+            self._db.execute("INSERT OR IGNORE INTO peaks (place, extremes) VALUES (?, x'')", (this.place,))
         sql = "UPDATE peaks SET came_s = coalesce(came_s, ?) WHERE place = ?"
         self._db.execute(sql, (this.touched_s, this.place))
 
@@ -99,8 +101,12 @@ class LimitWatch:
             self._kept(place - 1)[1] if self._intervals.at(place - 1) is self._intervals.at(place) else np.nan
         )
         run, unshown = np.full_like(shown, np.nan), np.zeros((2, 2, self._cells.width), bool)
+        withheld = self._cells.withheld(this) & ~this.covered
         for gauging, _, whose in self._intervals.hearings(this):
-            own, peaks = (np.where(whose & this.covered, x, np.nan) for x in self._outwards(this, gauging))
+            own, peaks = self._outwards(this, gauging)
+            own, peaks = np.where(withheld, -np.inf, own), np.where(withheld, np.fmax(own, peaks), peaks)
+            judged = this.covered | (withheld & (gauging is self._intervals.at(place)))
+            own, peaks = (np.where(whose & judged, x, np.nan) for x in (own, peaks))
             furthest, known = np.fmax(own, peaks), np.fmax(own, shown)
             is_beyond = np.asarray(gauging.passed(furthest).any(axis=1))
             unshown |= (new := gauging.passed(peaks) & ~gauging.passed(known))

@@ -302,6 +302,7 @@ class Feed:
             self._read(rest, Stage.NEW, now_s, overtakes)
             if not self._tails.forget_read():
                 self._rounds.cells.end_tails()
+            self._rounds.cells.backlogs.save(self._unread != Unread.NOTHING)
         self._held.tell()
         return self._unread != Unread.NOTHING
 
@@ -318,6 +319,14 @@ class Feed:
             portion.pieces, stage, overtakes, now_us, self._is_sure(now_s)
         )
         for layer, taken, late_s in records:
+            values = taken.valued()
+            columns = cells.columns[values.sensors]
+            if is_a_tail:
+                cells.backlogs.pass_over(layer, columns)
+            elif stage == Stage.NEW and portion.has_more:
+                cells.backlogs.reach(layer, columns, values.times)
+            elif stage == Stage.NEW and not overtakes:
+                cells.backlogs.end(layer, columns)
             cells.take(layer, taken, now_s, late_s, self._rounds.intervals, is_a_tail)
         if has_pinned:
             self._unread = Unread.TIMELY

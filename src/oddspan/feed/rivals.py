@@ -57,16 +57,26 @@ def behind(
     return np.asarray(found)
 
 
+def begin_tail(db: sqlite3.Connection) -> None:
+    """It may lie before the earlier ones."""
+    _move_latest(db, 1, 2)
+
+
 def end_tails(db: sqlite3.Connection) -> bool:
     """Returns whether there were any."""
-    tails = db.execute("SELECT layer, times FROM latest WHERE layer >= ?", (len(Layer),)).fetchall()
-    for key, body in tails:
-        own = np.frombuffer(body, "<i8")
-        latest = latest_us(db, key - len(Layer), len(own))
+    return _move_latest(db, 1, 0) | _move_latest(db, 2, 0)
+
+
+def _move_latest(db: sqlite3.Connection, source: int, target: int) -> bool:
+    """Among the times of records in their turn (0), of the present tails (1) and of earlier ones (2)."""
+    found = db.execute("SELECT layer, times FROM latest WHERE layer / ? = ?", (len(Layer), source)).fetchall()
+    for key, body in found:
+        own, moved = np.frombuffer(body, "<i8"), key + (target - source) * len(Layer)
+        latest = latest_us(db, moved, len(own))
         latest[: len(own)] = np.maximum(latest[: len(own)], own)
-        db.execute("REPLACE INTO latest VALUES (?, ?)", (key - len(Layer), latest.tobytes()))
+        db.execute("REPLACE INTO latest VALUES (?, ?)", (moved, latest.tobytes()))
         db.execute("DELETE FROM latest WHERE layer = ?", (key,))
-    return bool(tails)
+    return bool(found)
 
 
 class Spares:
@@ -121,7 +131,8 @@ def settle_lone(db: sqlite3.Connection, place: int, came_s: float, most: int) ->
     sql = f"SELECT DISTINCT place FROM rivals INDEXED BY unsettled WHERE {waiting} LIMIT ?"
     places = db.execute(sql, (place, came_s, most)).fetchall()
     for (own,) in places:
-        fast = [(own, sensor) for sensor in Spares(db, own + 1, Layer.READINGS).sensors.tolist()]
+        beside = (Spares(db, each, Layer.READINGS).sensors for each in (own - 1, own + 1))
+        fast = [(own, sensor) for sensors in beside for sensor in sensors.tolist()]
         sql = "SELECT place, sensor FROM rivals WHERE place = ? AND lone GROUP BY sensor HAVING count(*) > ?"
         fast += db.execute(sql, (own, MOST_LONE))
         db.executemany("DELETE FROM rivals WHERE place = ? AND sensor = ? AND lone", fast)

@@ -1,6 +1,7 @@
 """Rounds become verdicts, by the records' own times. No clock and no socket.
 
-1. A record belongs to the nearest round, and a round takes each sensor's nearest record.
+1. A record belongs to the nearest round, and a round takes each sensor's nearest record. `backlogs.py`
+   withholds one while a nearer may be unread.
 2. Rounds are judged in order. Each is judged once it has all its records, or has waited as long as their
    sources may be late. `peaks.py` cuts that short for a record beyond a limit.
 3. A round without records is refused once a later one is judged. If no new record comes at all, they are
@@ -12,13 +13,14 @@
 6. Live work goes first. The next rounds come before all others, and then the late ones that lie just before
    them. Older ones wait until no backlog is unread, as it may have more for them.
 7. So do the next rounds, if the backlog has reached them. Only a live overload ends that wait. If many rounds
-   wait before its own, they are passed over as a gap, and give late verdicts. That is spared if the last
-   round, or the first of those, passes the same limits.
+   wait before its own, or any that may be wholly unread, they are passed over as a gap, and give late
+   verdicts. That is spared if the last round, or the first of those, passes the same limits.
 """
 
 import math
 import sys
 from collections.abc import Callable, Iterator, Sequence
+from dataclasses import replace
 from enum import IntEnum
 from itertools import compress, groupby, takewhile
 from typing import Final
@@ -54,6 +56,8 @@ LIVE_S: Final = 600.0
 LEAP_ROUNDS: Final = 2000
 LEAP_CELLS: Final = 1 << 21
 """A live overload waits behind so many rounds at most, or so many cells. Either takes a few seconds."""
+_BACKLOG: Final = -2
+"""What a round with withheld records awaits, in the place of a verdict's serial."""
 
 
 class Unread(IntEnum):
@@ -113,8 +117,6 @@ class Rounds:
         cells.news_s = min(cells.news_s, now_s)
         self._lateness.started_s = min(self._lateness.started_s, now_s)
         self._now_s, self._unread = now_s, unread
-        if not unread:
-            cells.cut.clear()
         self._known, self._kept = known, None if self._site.settings.feed.save_values else watched
         late = [this for places in self._pasts() for this in self._ready(now_s, places, size)]
         timely = [*self._ready(now_s, following := self._next_places(size), size)]
@@ -168,22 +170,35 @@ class Rounds:
         head, most = self._state.head or 0, min(LEAP_ROUNDS, LEAP_CELLS // self.cells.width)
         is_held = self._unread == Unread.TIMELY
         first, far = self._open_place(0), self._open_place(most)
-        if first is None or not (is_held or far):
+        if first is None:
             return range(head, sys.maxsize)
-        far, stop = (first + most, head) if is_held else (far or 0, sys.maxsize)
+        if (gap := self._unread_gap(self._state.head or first, most)) == sys.maxsize and not far:
+            return range(head, sys.maxsize)
+        far, stop = (first + most, head) if is_held else (far or gap, gap)
+        far = min(far, gap)
         now = (round(self._now_s * SECOND_US) - self.cells.time_us(0)) // self.cells.round_us
         overloads = self._limits.due(
             range(max(now - self._live_rounds, head), sys.maxsize), self._now_s, size
         )
         stop = max([stop, *(place + 1 for place in overloads if place < far)])
         if held_up := [place for place in overloads if place >= far][-size:]:
-            shown, coming = self._limits.kinds(head - 1), self._limits.kinds(first)
+            shown, coming = self._limits.kinds(head - 1), self._limits.kinds(min(first, gap))
             for place in reversed(held_up):
                 if (kinds := self._limits.kinds(place) - shown) - coming:
                     return range(place, place + 1)
                 if kinds:  # The first rounds raise the same alarm.
                     stop = max(stop, first + self._site.alarms.on_rounds)
-        return range(head, stop)
+        return range(head, min(stop, gap))
+
+    def _unread_gap(self, head: int, most: int) -> int:
+        """The first place without records, if an unread backlog may have some. It must not be refused."""
+        time_us = self.cells.time_us(head)
+        is_passed = self._unread and (self.cells.backlogs.before(time_us) & (self.cells.latest_us > time_us))
+        if not (self._unread == Unread.TIMELY or np.any(is_passed)):
+            return sys.maxsize
+        sql = "SELECT place FROM rounds INDEXED BY unjudged WHERE opened_s IS NOT NULL AND place >= ?"
+        places = self._spool.db.execute(f"{sql} ORDER BY place LIMIT ?", (head, most))
+        return head + sum(place == own for own, (place,) in enumerate(places, head))
 
     def _open_place(self, index: int) -> int | None:
         """Among those from the head on."""
@@ -275,17 +290,18 @@ class Rounds:
         """The first rounds of these places that wait for nothing more."""
         sql = f"SELECT {FIELDS} FROM rounds INDEXED BY unjudged WHERE opened_s IS NOT NULL"
         sql += " AND NOT EXISTS (SELECT 1 FROM outbox WHERE serial = awaits)"
+        sql += f" AND awaits IS NOT {_BACKLOG}" * bool(self._unread)
         place, due = self._state.head, None
         for row in self._spool.db.execute(
             f"{sql} AND place >= ? AND place < ? ORDER BY place LIMIT ?", (places.start, places.stop, size)
         ):
-            this = self.cells.opened(*row)
+            if (withheld := self.cells.withheld(this := self.cells.opened(*row))).any():
+                this = replace(this.only(~withheld), awaits_backlog=True)
             waits = self._lateness.waits(
                 self.cells.time_us(this.place) / SECOND_US, this.opened_s or 0, now_s
             )
             follows_a_gap = place is not None and place < this.place
-            lacks = waits.any() and (waits & self._lacking(this, follows_a_gap, now_s)).any()
-            if lacks or this.place in self.cells.cut:
+            if waits.any() and (waits & self._lacking(this, follows_a_gap, now_s)).any():
                 due = max(self._limits.due(places, now_s, size), default=-1) if due is None else due
                 if this.place > due:
                     return
@@ -326,8 +342,9 @@ class Rounds:
         np.maximum(self._valued, this.place * this.covered, out=self._valued)
         self._limits.close(this)
         medians.keep_readings(self._spool, self.cells, self.intervals, hearings, self._now_s)
-        waits = (this.opened_s, self._state.serial - 1) if put_off else (None, None)
-        row = *waits, *map(packed, (this.covered, this.doubted, this.unheard)), this.place
+        awaits = self._state.serial - 1 if put_off else _BACKLOG if this.awaits_backlog else None
+        opened_s = None if awaits is None else this.opened_s
+        row = opened_s, awaits, *map(packed, (this.covered, this.doubted, this.unheard)), this.place
         changes = "opened_s = ?, awaits = ?, covered = ?, doubted = ?, unheard = ?"
         self._spool.db.execute(f"UPDATE rounds SET {changes} WHERE place = ?", row)
 
@@ -403,7 +420,9 @@ class Rounds:
     def _awaited(self, place: int) -> NDArray[np.bool_]:
         time_s, latest_s = self.cells.time_us(place) / SECOND_US, self.cells.latest_us / SECOND_US
         awaited = self._lateness.awaited(time_s, self._now_s, latest_s)
-        return awaited | (latest_s <= time_s) if self._unread else awaited
+        if self._unread:
+            awaited |= (latest_s <= time_s) | self.cells.backlogs.before(self.cells.time_us(place))
+        return awaited
 
     def _send_round(self, place: int, decision: Decision) -> None:
         if decision.unreached and (awaited := self._awaited(place)[self.cells.columns]).any():

@@ -107,7 +107,7 @@ class TouchedCells:
         self._db, self._width, self.places, self.columns = db, width, places, columns
         self.cells = no_records(len(places))
         """By slot and layer."""
-        self.covered = np.zeros(len(places), bool)
+        self.covered, self.doubted = np.zeros((2, len(places)), bool)
         self._rows: dict[int, _Row] = {}
         sql = "SELECT opened_s, covered, doubted, keys, labels, cells FROM rounds WHERE place = ?"
         for place, own in runs(places):
@@ -115,10 +115,12 @@ class TouchedCells:
                 self._rows[place] = row = _Row(opened_s, doubted, SparseCells.decode(*blobs))
                 row.stored.fill(self.cells[own], columns[own])
                 self.covered[own] = unpacked(covered, width)[columns[own]]
+                if doubted:
+                    self.doubted[own] = unpacked(doubted, width)[columns[own]]
 
     def fixed(self, layer: int) -> Chosen:
-        """A record that a verdict has covered never changes. A forgotten one may come again."""
-        return np.asarray(self.covered & ~np.isnan(self.cells["value"][:, layer]))
+        """A record that a verdict has covered never changes. A doubted one may not be that record."""
+        return np.asarray(self.covered & ~self.doubted & ~np.isnan(self.cells["value"][:, layer]))
 
     def store(self, layer: int, slots: Ints, doubted: Chosen, now_s: float) -> None:
         """The cells of these rising `slots` have changed. `doubted` goes with them."""

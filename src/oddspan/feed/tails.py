@@ -87,7 +87,7 @@ class Tails:
             first, last, size = db.execute(sql, (tail.after, *key)).fetchone()
             if first // FILE_ROWS != last // FILE_ROWS:  # The later file may lie under the earlier's header.
                 return []
-            if first % FILE_ROWS == 1 or first == last:
+            if first % FILE_ROWS == 1 or (first == last and not tail.after):
                 return queues.portion(db, f"{_IN_STREAM} ORDER BY id LIMIT 1", key).pieces
             if size > LONG_BYTES:  # A further backlog has come behind it.
                 tail.after, tail.has_begun = 0, False
