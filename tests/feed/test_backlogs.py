@@ -12,6 +12,8 @@ from oddspan.feed import files, queues, rounds, tails, text
 from oddspan.feed.held import Stage
 from oddspan.log.decision import PEAKS
 from oddspan.log.values import values_of
+from oddspan.site.history import History
+from oddspan.site.load import load_site
 
 LIMITS, PAST = "high = 700\nhigh_high = 800", 600
 LIVE, PIER = range(4), range(4, 8)
@@ -327,3 +329,22 @@ def test_a_live_overload_has_no_round_of_an_unread_backlog_refused(begin, path, 
     assert all(
         each.covered == 8 for each in bench.rounds if each.time_ms <= 1000 * logger.start_s + 30_000 * PAST
     )
+
+
+@pytest.mark.parametrize(
+    ("clock", "then", "more"),
+    [("time", "time", ""), ("time", "Timestamp", ""), ("Zeit", "Zeit", '[readings]\ntime_column = "Zeit"')],
+)
+def test_a_line_stays_behind_a_further_header_whose_names_look_like_times(
+    begin, path, tmp_path, clock, then, more
+):
+    bench, logger = begin(at=PAST, more=f"{LIMITS}\n{more}")
+    table = tmp_path / "site" / "sensors.csv"
+    table.write_text(table.read_text().replace("\nH", "\nH2024011500"))
+    bench.history = History.begin(load_site(table.parent, live=True))
+    names = bench.history.site.names[:8]
+    append(path, f"{clock},{','.join(names)}\n")
+    write(path, logger, range(8), range(PAST - 100))
+    append(path, f"{then},{','.join(names[::-1])}\n")
+    write(path, logger, range(8)[::-1], range(PAST - 100, PAST))
+    assert_all_saved(bench, logger, range(8), range(PAST))

@@ -57,7 +57,7 @@ class Backlogs:
 
     def lack(self, layer: int, columns: Ints, times: Times) -> Chosen:
         """Which of these columns' backlogs have not reached those times."""
-        return self._reached_us[columns, layer] < times
+        return np.asarray(self._reached_us[columns, layer] < times)
 
     def _nobody(self) -> Chosen:
         return np.zeros(len(self._reached_us), bool)

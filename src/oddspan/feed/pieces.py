@@ -138,6 +138,13 @@ class PieceReader:
         """The columns of the latest tables that are no sensors', and are held alone."""
         return [*{name: None for layout in self._pins.layouts.values() for name in layout.spare_names}]
 
+    def heads_of(self, piece: Piece) -> list[Head | str]:
+        """Of a table's next piece, for each source that reads it."""
+        try:
+            return [self._heads.at(own, own.row, []).head for own in self._pins.claims.copies(piece)]
+        except Exception as error:
+            return [_fault_of(error).cause]
+
     def read(
         self, pieces: list[Queued], stage: Stage, overtakes: bool, now_us: int, is_sure: bool
     ) -> tuple[list[SourcedRecords], bool]:

@@ -120,7 +120,10 @@ class Feed:
         """Held lines are still being read again, though that holds up no round."""
         self._gathering: list[FileSources | MqttSource] = []
         """Those that have more to give at once."""
-        self._unread, self._tails = Unread.NOTHING, Tails(spool.db, lambda: self._rounds.cells.begin_tail())
+        self._unread = Unread.NOTHING
+        self._tails = Tails(
+            spool.db, lambda: self._rounds.cells.begin_tail(), lambda piece: self._pieces.heads_of(piece)
+        )
 
     @property
     def _sources(self) -> list[FileSources | MqttSource]:

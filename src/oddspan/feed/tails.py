@@ -12,9 +12,11 @@ from dataclasses import dataclass
 from typing import Final
 
 from oddspan.feed import queues
+from oddspan.feed.heads import Head
 from oddspan.feed.queues import UNREAD, Queued
-from oddspan.feed.spool import FILE_ROWS, MESSAGE
-from oddspan.feed.text import A_STAMP, lines_of
+from oddspan.feed.spool import FILE_ROWS, MESSAGE, Piece
+from oddspan.feed.text import A_STAMP
+from oddspan.readings.columns import role
 
 LONG_BYTES: Final = 2 << 20
 LONG_PIECES: Final = 20_000
@@ -25,6 +27,7 @@ SEARCHED_BYTES: Final = 128 << 20
 """For a header, in one step."""
 _A_WORD: Final = re.compile(r"[A-Za-z]{2,}")
 _A_STAMP: Final = re.compile(A_STAMP.pattern.encode())
+_LETTERS: Final = bytes(each if bytes([each]).isalpha() else ord(" ") for each in range(256))
 _IN_STREAM: Final = f"FROM pieces {UNREAD} AND queue = ? AND stream = ?"
 _STREAMS: Final = f"""
 SELECT stream, max(id), count(*), sum(size) FROM (
@@ -50,9 +53,15 @@ class _Tail:
 class Tails:
     """Call `forget_read` at the end of each slice, as a piece's id may then be given out again."""
 
-    def __init__(self, db: sqlite3.Connection, on_begin: Callable[[], None]) -> None:
+    def __init__(
+        self,
+        db: sqlite3.Connection,
+        on_begin: Callable[[], None],
+        heads_of: Callable[[Piece], list[Head | str]],
+    ) -> None:
         self._db = db
         self._on_begin = on_begin
+        self._heads_of = heads_of
         self._tails: dict[_Key, _Tail] = {}
         self._lasts: dict[_Key, int] = {}
         """The id of each stream's last piece, in the queues that were long at the last look."""
@@ -103,17 +112,37 @@ class Tails:
         return pieces
 
     def _is_clear(self, key: _Key, tail: _Tail) -> bool:
-        """A header has no time in it. One that follows a cut line has the first word of the one before."""
-        sql = "SELECT text, earlier FROM openings WHERE stream = ? ORDER BY row DESC LIMIT 1"
-        openings = [*map(lines_of, self._db.execute(sql, key[1:]).fetchone() or ())]
-        if openings and not any(map(A_STAMP.search, openings[0])):  # Its form may depend on its records.
+        """A header has no time in it, or else a clock's heading, or a first word of the head before."""
+        if (words := self._head_words(key)) is None:
             return False
-        heads = (x for lines in openings for x in lines if not A_STAMP.search(x))
-        words, room = {found[0].encode() for found in map(_A_WORD.search, heads) if found}, SEARCHED_BYTES
+        room = SEARCHED_BYTES
         sql = f"SELECT id, unended, body {_IN_STREAM} AND id > ? AND id <= ? ORDER BY id"
         for own, unended, body in self._db.execute(sql, (*key, tail.searched, tail.after)):
             stamps = map(_A_STAMP.search, filter(None, lines := body.splitlines()))
             if room <= 0 or unended or any(word in body for word in words) or not all(stamps):
                 return False
+            if words and any(map(_is_a_clock, {*body.translate(_LETTERS).split()})):
+                return False
             tail.searched, room = own, room - len(body) - queues.LINE_BYTES * len(lines)
         return True
+
+    def _head_words(self, key: _Key) -> set[bytes] | None:
+        """None if they could not show a further header. A file of JSON has no opening, and no such words."""
+        sql = "SELECT text FROM openings WHERE stream = ? ORDER BY row DESC LIMIT 1"
+        if not (opening := self._db.execute(sql, key[1:]).fetchone()):
+            return set()
+        if not A_STAMP.search(opening[0]):  # Its form may depend on its records.
+            return None
+        words = {b"TOA5"}
+        (first,) = queues.portion(self._db, f"{_IN_STREAM} ORDER BY id LIMIT 1", key).pieces
+        for head in self._heads_of(first.piece):
+            if isinstance(head, str) or (A_STAMP.search(head.header) and not _A_WORD.search(head.header)):
+                return None
+            texts = *head.lines, *(head.layout.headings[n] for n in head.layout.clock if head.header)
+            words |= {found[0].encode() for found in map(_A_WORD.search, texts) if found}
+        return words
+
+
+def _is_a_clock(word: bytes) -> bool:
+    """A lone T stands in each ISO time."""
+    return len(word) > 1 and role(word.decode()) in ("time", "date")
