@@ -37,6 +37,8 @@ def bounds_for(ways, seed):
             stack.enter_context(patch(f"oddspan.{name}", size))
         if "small_bounds" in ways:
             stack.enter_context(small_slices(seed))
+        if "leap" in ways:
+            stack.enter_context(patch("oddspan.feed.rounds.LEAP_ROUNDS", 5))
         if "small_spool" in ways:
             stack.enter_context(patch("oddspan.feed.cells.KEPT_BYTES", SPOOL_BYTES))
             stack.enter_context(

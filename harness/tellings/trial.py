@@ -24,6 +24,8 @@ PATIENT_LOOKS = 100
 SHOWN_ROWS = 4
 AVAILABILITY = "report's availability"
 OWN_DRIFTS = "pages for a sensor's own drift"
+COME_LATE = {*LATE, "leap"}
+"""The ways that give late verdicts."""
 
 
 class Case(NamedTuple):
@@ -58,7 +60,7 @@ def may_differ(figure, row, telling, served, wanted):
     """Whether the manual lets that row be lacking or extra. The figures are those of one moment."""
     ways = telling.ways
     if figure == AVAILABILITY:  # A report says that it does not count the time before the log's first round.
-        return row[0].start < telling.script.first_timely
+        return row[0].start < telling.script.first_timely or "leap" in ways  # A gap counts as an outage.
     if figure == "answers on what is back":  # It is unknown if a revision may hide the damage.
         return bool(ways & {"rename", "respell", "recalibrate"}) and (*row[:2], "unknown") in served[figure]
     if figure == "gaps" and row[1] < telling.script.first_timely:  # A block without rounds has none.
@@ -74,7 +76,7 @@ def may_differ(figure, row, telling, served, wanted):
             return row not in wanted[OWN_DRIFTS]
         if row[:3] not in wanted["alarms' times"] and any(x[::2] == row[::2] for x in served[figure]):
             return True
-    if ways & LATE.keys():
+    if ways & COME_LATE:
         if figure in ("absences", "rises"):  # Such a sensor is unreached, and its pages wait for its records.
             return True
         if figure == "alarms' times":  # Later records may have raised the alarm before the first ones came.
@@ -104,7 +106,7 @@ def _periods(truth, ways):
     """Those of the reports. Before a visit, records may still be on their way."""
     chapters = truth.chapters
     periods = [range(each.stop - 12, each.stop) for each in chapters[:-1]]
-    if not ways & LATE.keys():
+    if not ways & COME_LATE:
         periods.append(range(start := chapters[-1].stop - 72, start + 48))
     return [*periods, range(chapters[-1].start + 6, truth.rounds)]
 

@@ -2,7 +2,9 @@
 
 from collections import defaultdict
 
-from harness.tellings.truth import dice_for
+import numpy as np
+
+from harness.tellings.truth import CABLES, LIMITS, dice_for
 
 LATE = {
     "late": "a logger's link is down for a while, and its records follow",
@@ -32,6 +34,7 @@ REVISIONS = {
 WAYS = {
     **LATE,
     "backlog": "the feed starts late, or is down for a while",
+    "leap": "it comes back as an overload begins, and passes over the rounds that have waited",
     **MESHES,
     "restart": "the feed and the station restart",
     "no_caches": "the station restarts without the files that it has derived",
@@ -133,6 +136,14 @@ class Script:
             self.feed_down = {*self._spell(dice, 12, 40, 300), *(opening if dice.random() < 0.5 else ())}
             if dice.random() < 0.5:  # Otherwise it has only lacked the stations.
                 happenings[max(self.feed_down) + 1].append("restart_feed")
+        elif way == "leap":
+            for chapter in truth.chapters:
+                beyond = np.abs([truth.values[each][chapter] for each in CABLES]) > LIMITS["high"]
+                rises = (np.flatnonzero((beyond[:, 1:] & ~beyond[:, :-1]).any(axis=0)) + 1).tolist()
+                if rises := [each for each in rises if each >= 12]:
+                    stop = dice.choice(rises)
+                    self.feed_down |= {*chapter[max(2, stop - dice.choice([12, 40, 300])) : stop]}
+                    self._steps.add(chapter[1])
         elif way == "dying_mesh":
             self.mesh_rounds = range(truth.first, opening.stop)
         elif way == "dead_mesh":

@@ -14,6 +14,7 @@ MIXES = [
     (3, "damage overloads blackout from_before dying_mesh no_caches no_keep_newer add respell"),
     (4, "damage drift cold tilts backlog dated_mesh discard retire"),
     (5, "damage overloads outages late dead_mesh small_spool"),
+    (4, "damage overloads outages leap small_bounds"),
     (2, "live_mesh follower"),
     (1010, "damage from_before"),
     (2006, "overloads outages dated_mesh"),
