@@ -9,6 +9,7 @@ import pytest
 from harness.feeds import append, readings, wired_site
 from harness.known import known_issue, symptom
 from harness.made_servers import chirpstack, things_stack
+from harness.slices import small_slices
 from oddspan.feed.held import by_cause
 from oddspan.log.values import values_of
 
@@ -221,3 +222,15 @@ def test_a_stand_in_that_serves_a_second_time_is_read_at_once(begin):
     assert found[:6] == [*range(600, 606)]
     with symptom():
         assert found == [*range(600, 608)]
+
+
+@pytest.mark.parametrize("stands_in", [range(20, 40), range(20, 60)], ids=["for a while", "for good"])
+def test_a_device_that_stands_in_amid_a_long_backlog_is_no_namesake(begin, stands_in):
+    bench, logger = begin(at=60, more=UPLINKS.format("chirpstack"), connects=False)
+    with small_slices(0):
+        for records in range(2), range(2, 60):
+            for record in records:
+                eui = "00ff" if record in stands_in else "00aa"
+                bench.hear((eui, json.dumps(uplink("chirpstack", eui, logger.stamp(record), 600 + record))))
+            bench.run(70)
+    assert sorted(by_sensor(bench)["H1"]) == [*range(600, 660)] and "kept" not in bench.warning

@@ -50,6 +50,12 @@ class Devices:
                 return other
         return None
 
+    def is_alone(self, sensor: str, device: str) -> bool:
+        """Whether the sensor's last two records so far were both that device's. It notes nothing."""
+        spans = self._spans[sensor]
+        others = (span.last_us for other, span in spans.items() if other != device)
+        return device in spans and max(others, default=0) < spans[device].before_us
+
     def save(self) -> None:
         rows = ((sensor, device, *self._spans[sensor][device]) for sensor, device in self._unsaved)
         self._db.executemany("REPLACE INTO devices VALUES (?, ?, ?, ?, ?)", rows)

@@ -150,7 +150,7 @@ class PieceReader:
     ) -> tuple[list[SourcedRecords], bool]:
         """Their records, and whether they have made held lines readable. Store them in the same transaction.
 
-        `overtakes` says whether earlier lines of their sensors may be unread. A piece whose times may depend
+        `overtakes` says whether earlier lines of their sensors may be unread. A piece whose sense may depend
         on those then stays, and is read again in its turn. Unless this machine's clock `is_sure`, it does not
         settle when a piece came.
         """
@@ -162,6 +162,7 @@ class PieceReader:
                 self._held.count(each.cause, -each.lines)
         self._remove(() if overtakes else pieces)
         deliveries = list[SourcedRecords]()
+        self._may_stay = overtakes
         self._overtakes = overtakes or (stage == Stage.NEW and self._held.are_being_read)
         if stage == Stage.AGAIN and self._held.begins_anew():
             self._autumn.begin_anew()
@@ -422,7 +423,10 @@ class PieceReader:
     def _refuse_namesakes(self, layout: ColumnLayout, found: Row, device: str, time_us: int) -> None:
         stated, fault = layout.declared.stated, None
         for sensor in (self._roster.names[x.bearers[-1]] for x in found.outlets if x.layer == Layer.READINGS):
-            if other := self._devices.namesake(sensor, device, time_us, stated.ignore or ()):
+            if self._may_stay:  # Devices are noted only in the order of their records.
+                if not self._devices.is_alone(sensor, device):
+                    raise UserError(_WAITS)
+            elif other := self._devices.namesake(sensor, device, time_us, stated.ignore or ()):
                 cause = f"the devices {' and '.join(sorted([device, other]))} both send as {sensor}"
                 cure = f"for the one that is not this site's, {how_to_add(stated, ignore=['ITS EUI'])}"
                 fault = fault or Fault(f"{cause}; {cure}", (), frozenset([sensor, device]))
