@@ -172,8 +172,8 @@ class StationSource:
 
     def values(self, wanted: range, span_ms: tuple[int, int] = EVER_MS) -> Iterator[bytes]:
         """A station of an earlier release gives those of all times."""
-        period = period_parameters(*span_ms)
         with self._reading() as client:
+            period = self._period(client, "values", span_ms)
             while wanted:
                 limit = min(len(wanted), _PAGE) if wanted.step == 1 else 1
                 page = self._page(
@@ -194,13 +194,9 @@ class StationSource:
         with self._reading() as client:
             if self._lacks(client, "sensor/values", name=sensor, limit=0):
                 return
+            period = self._period(client, "sensor/values", span_ms, name=sensor)
             while page := self._page(
-                client,
-                "sensor/values",
-                list[SensorValue],
-                name=sensor,
-                after=first - 1,
-                **period_parameters(*span_ms),
+                client, "sensor/values", list[SensorValue], name=sensor, after=first - 1, **period
             ):
                 yield from page
                 first = page[-1].round + 1
@@ -334,6 +330,16 @@ class StationSource:
 
     def _lacks(self, client: httpx.Client, path: str, **query: int | str) -> bool:
         return client.get(f"{self._url}/api/{path}", params=query).status_code == httpx.codes.NOT_FOUND
+
+    def _period(
+        self, client: httpx.Client, path: str, span_ms: tuple[int, int], **query: str
+    ) -> dict[str, str]:
+        """Its parameters, or none if the station refuses them, as one of 0.5.0 does."""
+        if period := period_parameters(*span_ms):
+            answer = client.get(f"{self._url}/api/{path}", params={"limit": 0, **query, **period})
+            if answer.status_code == httpx.codes.UNPROCESSABLE_ENTITY:
+                return {}
+        return period
 
     def _page(self, client: httpx.Client, path: str, kind: type[T], **query: int | str) -> T:
         return self._send(client, client.build_request("GET", f"{self._url}/api/{path}", params=query), kind)

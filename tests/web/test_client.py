@@ -11,6 +11,7 @@ from itertools import count, islice
 from threading import Thread
 from types import SimpleNamespace
 
+import httpx
 import numpy as np
 import polars as pl
 import pytest
@@ -281,3 +282,16 @@ def test_follow_goes_on_to_the_next_station_when_a_proxy_asks_it_to_try_later(cl
         Thread(target=proxy.handle_request).start()
         urls = [f"http://127.0.0.1:{proxy.server_port}", cluster.urls[1]]
         assert next(oddspan.follow(urls)).round == 0
+
+
+def test_a_period_s_values_come_from_a_station_that_takes_no_period(cluster, monkeypatch):
+    def send(self, request, send=httpx.Client.send, **options):
+        if request.url.path.endswith("/values") and "since" in request.url.params:
+            request.url = request.url.copy_add_param("unknown", 1)
+        return send(self, request, **options)
+
+    results = oddspan.Results(cluster.urls[0])
+    period = results.select(start=[*results.rounds()][1].time)
+    wanted = [*results.round_values(period)], [*results.values(NAMES[2], period)]
+    monkeypatch.setattr(httpx.Client, "send", send)
+    assert wanted[0] and wanted == ([*results.round_values(period)], [*results.values(NAMES[2], period)])
