@@ -120,7 +120,10 @@ class Feed:
         """Held lines are still being read again, though that holds up no round."""
         self._gathering: list[FileSources | MqttSource] = []
         """Those that have more to give at once."""
-        self._unread, self._tails = Unread.NOTHING, Tails(spool.db, lambda: self._rounds.cells.begin_tail())
+        self._unread = Unread.NOTHING
+        self._tails = Tails(
+            spool.db, lambda: self._rounds.cells.begin_tail(), lambda piece: self._pieces.heads_of(piece)
+        )
 
     @property
     def _sources(self) -> list[FileSources | MqttSource]:
@@ -302,6 +305,7 @@ class Feed:
             self._read(rest, Stage.NEW, now_s, overtakes)
             if not self._tails.forget_read():
                 self._rounds.cells.end_tails()
+            self._rounds.cells.backlogs.save(self._unread != Unread.NOTHING)
         self._held.tell()
         return self._unread != Unread.NOTHING
 
@@ -318,6 +322,14 @@ class Feed:
             portion.pieces, stage, overtakes, now_us, self._is_sure(now_s)
         )
         for layer, taken, late_s in records:
+            values = taken.valued()
+            columns = cells.columns[values.sensors]
+            if is_a_tail:
+                cells.backlogs.pass_over(layer, columns)
+            elif stage == Stage.NEW and portion.has_more:
+                cells.backlogs.reach(layer, columns, values.times)
+            elif stage == Stage.NEW and not overtakes:
+                cells.backlogs.end(layer, columns)
             cells.take(layer, taken, now_s, late_s, self._rounds.intervals, is_a_tail)
         if has_pinned:
             self._unread = Unread.TIMELY
