@@ -15,8 +15,8 @@ Cases of over 22 s of CPU time were cut short, so the history of their marks sto
 `rated`, of harness/chance.py, plays the old scenario with the old limits on several seeds, which include the old ones.
 
 - What always holds, such as right verdicts and a whole mesh at the end, is asserted on every seed.
-- What holds mostly may miss on so many. The bound is the least count that the measured rate passes less than once in a hundred times.
-- A known issue demands its promise on all seeds, and a bound keeps it from getting worse. If no seed shows it, further ones are played until one
+- An unmarked test may miss only about as often as 0.4.1 did. That is strict, so luck can still fail it. Play it on further seeds, before and after the change, to tell.
+- A known issue demands its promise on all seeds. A bound keeps it from getting worse: as a rule, the least count that the measured rate passes less than once in a hundred times. If no seed shows it, further ones are played until one
   does. So a rare symptom costs few plays, and only a cure passes.
 - Where one test pools unlike cases, a case that misses is played twice more, and must not miss each time. Otherwise the bound could hide a case that is broken.
 
@@ -24,7 +24,7 @@ Cases of over 22 s of CPU time were cut short, so the history of their marks sto
 |---|---|
 | Move the marks after each change | Nobody can tell a regression from luck |
 | Marks that are not strict | They miss both a cure and a regression |
-| Bound each count by what the old firmware got on those seeds | The same firmware then fails up to every second time that the draws change |
+| That wide bound for unmarked tests too | It was the first design. A model that checked it found that it allowed up to four times the misses of 0.4.1, and that four tests put no floor under a miss |
 | Pass if the first seed does, and else try others | It is cheapest, but it is a rerun until the test passes |
 | Thirty seeds for each | A play takes 2 to 80 s |
 | All 40 seeds of one scenario in one test | It took 550 s on a busy machine. The two longest tests are split, which makes their bounds wider |
@@ -37,12 +37,12 @@ A figure with * is from that release's marks.
 | test | 4a966edf | 0.4.1 | most bad plays allowed |
 |---|---|---|---|
 | **Rates** | | | |
-| `a_change_of_shift_that_a_dead_gateway_had_announced…` | 1/10 | 0/5 | 2 of 5 |
-| `a_start_that_a_dead_gateway_never_announced…` | 1/6 | 3/6 | 2 of 3 |
-| `the_mesh_is_whole_again_after_a_gateway_has_been_added` | 2/12 | 2/8 | 3 of 6 |
-| `a_revision_on_a_wrong_survey…` | 1/12 | 1/8 | 3 of 8 |
-| `a_sensor_whose_link_to_the_gateway_dies…` | 4/43 | 4/38 | 3 of 8 |
-| `a_bridge_that_the_survey_got_wrong…` | 2/24* | 2/24* | 2 of each 6 |
+| `a_change_of_shift_that_a_dead_gateway_had_announced…` | 1/10 | 0/5 | None of 5 |
+| `a_start_that_a_dead_gateway_never_announced…` | 1/6 | 3/6 | 1 of 3 |
+| `the_mesh_is_whole_again_after_a_gateway_has_been_added` | 2/12 | 2/8 | 1 of 6 |
+| `a_revision_on_a_wrong_survey…` | 1/12 | 1/8 | 1 of 8 |
+| `a_child_that_no_longer_hears_the_gateway…` | 7/96 | 4/32 | 1 of 8 |
+| `a_bridge_that_the_survey_got_wrong…` | 2/24* | 2/24* | 1 of each 6, and none that lacks half |
 | **Known issues, which demand none** | | | |
 | `a_gateways_outage_on_a_wrong_survey…` | 7/40* | 0/40* | 6 of 12, and of each further 14 |
 | `fades_on_a_wrong_survey…` | 3/12 | 3/12* | 7 of 12 |
@@ -55,7 +55,8 @@ A figure with * is from that release's marks.
 | `a_sensor_that_only_one_neighbour_still_hears…` | 5/12 | | 9 of 12, and 4 that are out for ten rounds |
 | `reboots_and_their_invites_do_not_wake…` | 2/12 | | 3 of 6 |
 | `a_neighbour_of_the_gateway_with_a_new_battery…` | 2/6 | 0/2* | 5 of 6 |
-| `a_crew_that_changes_a_twentieth…`, newly marked | 4/9 | 3/6 | 5 of 6 |
+| `a_crew_that_changes_a_twentieth…`, newly marked | 4/9 | 3/6 | 3 of 6, and none that loses over 39 readings |
+| `a_sensor_whose_link_to_the_gateway_dies…`, newly marked | 4/43 | 4/38 | 3 of 8 |
 | `a_young_mesh_of_300…one_snapshot`, newly marked | 5/12 | 6/8 | 5 of 6, and 2 above 23% of raw |
 | `a_mesh_that_is_back_from_a_power_cut_stays` | 6/9 | 0/2* | 1 of 3 with two bad rounds |
 | `no_round_after_the_first_lacks…` | 3/4 | | 1 of 2 that lacks a quarter |
@@ -79,5 +80,13 @@ took each report of charge to arrive in its own round, though on every second se
 ## What the seeds showed
 
 - If one of a gateway's two links dies in a mesh of three sensors, one seed in ten loses five to eight rounds, and those may be refused. In 0.4.1 such a seed lost one sensor's readings for up to 20 rounds. It is not traced.
-- A crew that changes batteries costs other sensors a reading on every second seed, as it did in 0.4.1.
+- A crew that changes batteries costs other sensors a reading on every second seed, as it did in 0.4.1. Its old seed passed at 4a966edf, and later changes flipped it.
 - A rebooted sensor with one working link is worse off than in 0.4.1.
+
+Further seeds also told luck from harm in later changes. Each of these three changes was taken back, and its test was left as it was.
+
+| test | 4a966edf | with the change | the change |
+|---|---|---|---|
+| `the_far_end_of_a_long_adopted_mesh…cut_off…` | 0/8 | 3/5 | Aggregators listen for late calls |
+| `a_relay_that_dies_between_passes…` | 0/12 | 13/13 | A gateway answers the plan that most clusters hold |
+| `a_sensor_that_is_added_beside_a_gateway…` | 2/60 | 60/60 | A verdict awaits no lone sensor twice |
