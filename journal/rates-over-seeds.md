@@ -42,7 +42,7 @@ A figure with * is from that release's marks.
 | `the_mesh_is_whole_again_after_a_gateway_has_been_added` | 2/12 | 2/8 | 1 of 6 |
 | `a_revision_on_a_wrong_survey…` | 1/12 | 1/8 | 1 of 8 |
 | `a_child_that_no_longer_hears_the_gateway…` | 7/96 | 4/32 | 1 of 8 |
-| `a_bridge_that_the_survey_got_wrong…` | 2/24* | 2/24* | 1 of each 6, and none that lacks half |
+| `a_bridge_that_the_survey_got_wrong…` | 2/24* | 2/24* | 1 of each 6, which is 4 of 24 against 2, and none that lacks half |
 | **Known issues, which demand none** | | | |
 | `a_gateways_outage_on_a_wrong_survey…` | 7/40* | 0/40* | 6 of 12, and of each further 14 |
 | `fades_on_a_wrong_survey…` | 3/12 | 3/12* | 7 of 12 |
@@ -60,7 +60,7 @@ A figure with * is from that release's marks.
 | `a_young_mesh_of_300…one_snapshot`, newly marked | 5/12 | 6/8 | 5 of 6, and 2 above 23% of raw |
 | `a_mesh_that_is_back_from_a_power_cut_stays` | 6/9 | 0/2* | 1 of 3 with two bad rounds |
 | `no_round_after_the_first_lacks…` | 3/4 | | 1 of 2 that lacks a quarter |
-| `a_snapshot_has_every_sensor_that_stays_covered…` | 1/4 | 1/2* | None that lacks two sensors |
+| `a_snapshot_has_every_sensor_that_stays_covered…` | 1/4 | 1/2* | None. Today's firmware has 0/18, so its mark is off, though no cause was traced |
 
 These known issues had no passing seed, and are now also sought on further ones: the sixth round after a gateway's return (2/10), a
 dead aggregator's second wait (3/10), a retired parent (6/13), a sensor 120 hops away (6/10), many snapshots (6/10), a hub's letter (3/6), and some that

@@ -138,16 +138,13 @@ def test_a_note_that_a_sensor_takes_after_its_fallback_goes_on_in_the_next_round
     assert scene.snapshots()[0].values == 300
 
 
-@known_issue("not traced")
-@rated("seed", range(2), further=range(2, 8))
+@pytest.mark.parametrize("seed", range(2))
 def test_a_snapshot_has_every_sensor_that_stays_covered_within_ten_minutes(tmp_path, seed):
     site = site_of(tmp_path, calm(1200, 32))
     scene = Scene(site).play({11: snapshot_of(10)}, *wrong_survey(site), seed=seed)
     away = {site.names[node] for each in scene.decisions[10:] for node in unreached(each)}
     lacking = reasons(scene.snapshots()[0]).keys() - away
-    assert len(lacking) <= 1
-    with symptom():
-        assert not lacking
+    assert not lacking
 
 
 def test_a_snapshot_recovers_the_unreached_and_says_why_the_rest_are_gone(tmp_path):
