@@ -52,7 +52,7 @@ The last of those was all saved after 88 s. By then the feed had reached 429 MB,
 | Each source has a queue for its bulk and one for the rest, and they share each slice (`queues.py`). Rounds are judged between slices | Another logger's overload waits for one slice, however long the backlog is | A round beside an unread backlog lacks its sensors, which are `awaited` and give a late verdict |
 | Late rounds just before the head go before older ones | A live record that is a few seconds late no longer waits for thousands of late verdicts | Gauges that are judged out of order give no reports of motion or learning for the older rounds |
 | A live overload passes over a long wait of rounds (`Rounds._next_places`) | After a day's stop of 6,000 sensors, the page comes after 25 s, where the rounds took 52 s | Those rounds become late verdicts, so they raise no `unreached` alarm |
-| The end of a long queue is read first (`tails.py`) | That page comes after 4.2 s. Behind 58 MB of its own logger it comes after 1.9 s, where it took 32 s | An overload in the round in which a tail begins can leave a fast logger's round with a record that is not its nearest |
+| The end of a long queue is read first (`tails.py`) | That page comes after 4.2 s. Behind 58 MB of its own logger it comes after 1.9 s, where it took 32 s | A record off its round's time is withheld until the backlog has been read, and gives only peaks meanwhile (`backlogs.py`) |
 | Medians are made a chunk of columns at a time | A block of 60,000 sensors holds up live rounds for 1.8 s at most, out of 7.8 s in all | Each chunk reads all of the block's rounds, which is two thirds of its time at that size |
 | The book of medians stores runs of columns and no absent temperatures, and compresses its batches | That day's medians take 0.7 MB, where they took 4.1 MB | None found |
 
@@ -83,11 +83,13 @@ These are CPU times in µs a message, the least and the greatest of four runs of
 Reading a tail first changed answers in three ways. `benchmarks.feed_trials` showed each, once slices and pieces were shrunk to a few hundred bytes: 18 of its first 53 seeds failed.
 
 - **Autumn's hours were swapped.** A tail's lines waited among the held ones, and the backlog's then queued behind them. Such a piece now stays where it is.
-- **A round took a fast logger's wrong record,** as the tail began within it. That round now waits for the rest, unless an overload ends its wait.
+- **A round took a fast logger's wrong record,** as the tail began within it. That round was made to wait for the rest, which an overload could still cut short.
 - **A clock that was set back passed for a fast logger.** The tail must not make its backlog look late, so it stored no latest times. They are now kept apart until the backlog is read.
 
-With those slices, seeds still fail where an overload ends the wait of a tail's first round. With that taken out, one of 84 failed: a new spool read a file again, and a round that the log covered
-kept the first record that came, and not the nearest. That gave one further verdict of true readings.
+Four more were found later, each where something depended on the order of reading: [a round's nearest record](bugs/backlog-left-a-round-a-record-that-was-not-its-nearest.md),
+[refused rounds](bugs/unread-rounds-were-refused.md), [a further header](bugs/tail-was-read-under-the-old-header.md) and [a stand-in](bugs/stand-in-was-held-as-a-namesake.md).
+
+The telling `leap` holds rounds that are passed over against the truth. Like late records, they may raise an alarm some rounds later, and a report counts their time as an outage.
 
 ## What stands in the way
 
