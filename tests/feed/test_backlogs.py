@@ -348,3 +348,29 @@ def test_a_line_stays_behind_a_further_header_whose_names_look_like_times(
     append(path, f"{then},{','.join(names[::-1])}\n")
     write(path, logger, range(8)[::-1], range(PAST - 100, PAST))
     assert_all_saved(bench, logger, range(8), range(PAST))
+
+
+def test_the_peaks_of_withheld_records_wait_until_their_round_is_saved(running, path):
+    """Of two verdicts that it gets for one round, the log takes the one that covers more."""
+    bench, logger = running
+    bench.now_s += 45
+    write(path, logger, PIER, range(PAST))
+    append(path, f"{logger.stamp(PAST + 1.1)},900,600,600,600\n")
+    while not bench.verdicts():
+        bench.step()
+    assert [(each.covered, each.awaited[-1][1]) for each in bench.verdicts()] == [(0, 8)]
+    bench.save()
+    bench.step()
+    assert [(each.reason, readings(each)) for each in bench.verdicts()] == [(PEAKS, [900])]
+
+
+@known_issue("rounds that a live overload has passed over are judged in their order, and as late verdicts")
+def test_an_earlier_overload_goes_before_the_sound_rounds_that_a_live_one_has_passed_over(begin, path):
+    bench, logger = after_a_stop(begin, path)
+    write(path.with_name("live.csv"), logger, LIVE, [PAST], 900)
+    path.write_text(path.read_text().replace(f"{logger.stamp(400)},", f"{logger.stamp(400)},1"))
+    bench.run(70)
+    bench.save()
+    first = next(n for n, (each, _) in enumerate(bench.saved) if max(readings(each), default=0) > 1000)
+    with symptom():
+        assert first < 100

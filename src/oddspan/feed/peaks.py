@@ -102,6 +102,8 @@ class LimitWatch:
         )
         run, unshown = np.full_like(shown, np.nan), np.zeros((2, 2, self._cells.width), bool)
         withheld = self._cells.withheld(this) & ~this.covered
+        if withheld.any() and self._db.execute("SELECT 1 FROM outbox WHERE place = ?", (place,)).fetchone():
+            return False  # They may cover more than the unsaved round, and the log would take them for that.
         for gauging, _, whose in self._intervals.hearings(this):
             own, peaks = self._outwards(this, gauging)
             own, peaks = np.where(withheld, -np.inf, own), np.where(withheld, np.fmax(own, peaks), peaks)
