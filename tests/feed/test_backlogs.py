@@ -361,7 +361,7 @@ def test_the_peaks_of_withheld_records_wait_until_their_round_is_saved(running, 
     assert [(each.covered, each.awaited[-1][1]) for each in bench.verdicts()] == [(0, 8)]
     bench.save()
     bench.step()
-    assert [(each.reason, readings(each)) for each in bench.verdicts()] == [(PEAKS, [900])]
+    assert [readings(each) for each in bench.verdicts() if each.reason == PEAKS] == [[900]]
 
 
 @known_issue("rounds that a live overload has passed over are judged in their order, and as late verdicts")

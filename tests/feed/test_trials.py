@@ -4,6 +4,7 @@ import pytest
 
 from harness.feed_damage import damage
 from harness.feed_trials import Trial, trial_of
+from harness.limit_trials import LimitTrial
 from harness.slices import small_slices
 
 
@@ -95,3 +96,9 @@ def test_each_record_of_loggers_whose_files_have_one_name_is_judged_once_or_held
 def test_each_record_is_judged_once_or_held_though_every_backlog_takes_many_slices(tmp_path, seed):
     with small_slices(seed):
         trial_of(seed, tmp_path).play()
+
+
+@pytest.mark.parametrize("seed", [2, 15])
+def test_each_overload_is_listed_in_time_though_every_delivery_takes_many_slices(tmp_path, seed):
+    with small_slices(seed):
+        LimitTrial(seed, tmp_path).play()

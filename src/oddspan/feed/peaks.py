@@ -75,9 +75,10 @@ class LimitWatch:
 
     def close(self, this: OpenRound) -> None:
         """The round's verdict has been made. Its peaks may now follow."""
-        self._due_s.pop(this.place, None)
-        self._cells.stirred.discard(this.place)
-        if this.awaits_backlog and self._passed(self._cells.load(this.place)).any():
+        if not this.awaits_backlog:  # Otherwise it stays due, for its withheld records.
+            self._due_s.pop(this.place, None)
+            self._cells.stirred.discard(this.place)
+        elif self._passed(self._cells.load(this.place)).any():
             self._db.execute("INSERT OR IGNORE INTO peaks (place, extremes) VALUES (?, x'')", (this.place,))
         sql = "UPDATE peaks SET came_s = coalesce(came_s, ?) WHERE place = ?"
         self._db.execute(sql, (this.touched_s, this.place))
