@@ -9,6 +9,7 @@ A forgotten round that was read again kept whichever record came first.
 
 **Fix.** `feed/backlogs.py` keeps how far each sensor's backlog has been read. Until that reaches a round's time, the round takes only a record of that very time.
 Any other is withheld, and gives peaks if it passes a limit, once its round is saved. Before that, the log would take them for the round, as they cover more. A forgotten reading that comes out of turn gives way to a nearer one until the log has been asked.
+Held lines that are read again in steps count as such a backlog too.
 
 The new tests also showed spare records that were judged as a set-back clock's. A tail now counts no earlier tail as lying before it, and a lone spare is compared with the rounds on both sides.
 

@@ -31,7 +31,7 @@ class Backlogs:
         self._reached_us[columns, layer] = times
 
     def pass_over(self, layer: int, columns: Ints) -> None:
-        """These have had values in a tail."""
+        """These have had values in a tail, or among held lines, which keep no order of time."""
         self._reached_us[columns[self._reached_us[columns, layer] == _NONE], layer] = 0
 
     def end(self, layer: int, columns: Ints) -> None:

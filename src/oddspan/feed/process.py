@@ -324,7 +324,7 @@ class Feed:
         for layer, taken, late_s in records:
             values = taken.valued()
             columns = cells.columns[values.sensors]
-            if is_a_tail:
+            if is_a_tail or (stage == Stage.AGAIN and portion.has_more):
                 cells.backlogs.pass_over(layer, columns)
             elif stage == Stage.NEW and portion.has_more:
                 cells.backlogs.reach(layer, columns, values.times)
