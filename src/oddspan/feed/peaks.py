@@ -75,9 +75,10 @@ class LimitWatch:
 
     def close(self, this: OpenRound) -> None:
         """The round's verdict has been made. Its peaks may now follow."""
-        self._due_s.pop(this.place, None)
-        self._cells.stirred.discard(this.place)
-        if this.awaits_backlog and self._passed(self._cells.load(this.place)).any():
+        if not this.awaits_backlog:  # Otherwise it stays due, for its withheld records.
+            self._due_s.pop(this.place, None)
+            self._cells.stirred.discard(this.place)
+        elif self._passed(self._cells.load(this.place)).any():
             self._db.execute("INSERT OR IGNORE INTO peaks (place, extremes) VALUES (?, x'')", (this.place,))
         sql = "UPDATE peaks SET came_s = coalesce(came_s, ?) WHERE place = ?"
         self._db.execute(sql, (this.touched_s, this.place))
@@ -102,6 +103,8 @@ class LimitWatch:
         )
         run, unshown = np.full_like(shown, np.nan), np.zeros((2, 2, self._cells.width), bool)
         withheld = self._cells.withheld(this) & ~this.covered
+        if withheld.any() and self._db.execute("SELECT 1 FROM outbox WHERE place = ?", (place,)).fetchone():
+            return False  # They may cover more than the unsaved round, and the log would take them for that.
         for gauging, _, whose in self._intervals.hearings(this):
             own, peaks = self._outwards(this, gauging)
             own, peaks = np.where(withheld, -np.inf, own), np.where(withheld, np.fmax(own, peaks), peaks)
