@@ -46,6 +46,7 @@ the code of its own time, and [the manual](../README.md#manual) describes today'
 
 - [What bounds the worst-off sensor's life](what-bounds-life.md)
 - [Sparing the worst-off sensor its errands](errands.md)
+- [Whole runs before and after the changes for speed](days-around-the-errands.md)
 - [What the worst-off sensors still pay for](worst-off-sensors.md)
 - [Rations, steeper prices and side aggregators](rations-and-side-aggregators.md)
 - [What the planner charges for](planned-prices.md)

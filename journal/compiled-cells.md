@@ -29,3 +29,8 @@ The cells' steps are never unfinished when that test measures.
 ## What is left
 In samples of `traffic`, rounds 60 to 68, the radios and the arenas had 25%, the cells 22%, `sensor.py` 11% and the link 6%. No function had 4%.
 The interpreter's own loop had 18% of the rounds before, so compiling all the rest could gain little more than that. What is left to gain is still fewer turns for each sensor.
+
+## With all changes to the firmware
+
+`oddspan run` played the first 60 rounds of `steady` on a fresh seed, three times at 4a966edf and at d8039c66 in turn. It took 78, 87 and 76 CPU-seconds before, and 73, 73 and 71 now.
+The machine had 32 cores, and nothing else on it but a feed's benchmark, which was busier in the earlier runs.

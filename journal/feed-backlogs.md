@@ -100,3 +100,7 @@ The telling `leap` holds rounds that are passed over against the truth. Like lat
 - **Judging still takes time for every sensor in each round:** 1.7 ms for eight gauges among 6,000.
 
 Two other tables needed no new bound. `blanks` is pruned with the rounds' records. Batches of medians under a lost revision pass to the revision that takes its place, and a wired gateway makes no further ones.
+
+## On an idle machine
+
+`benchmarks.feed_backlog --page-only` ran three times before and after, in turn, on an idle 32-core EPYC. Behind four days of another logger, the overload was paged after 32.0, 27.4 and 26.0 s before, and after 0.2, 0.5 and 0.3 s now. The spool had 3,350 MB then, and has 11 MB now.

@@ -1,0 +1,35 @@
+# Whole runs before and after the changes for speed
+
+## The problem
+[Errands](errands.md), [the verdict's time](time-for-the-verdict.md) and [the cells](shallow-bytes.md) were each judged by forks or ledgers. Only checked runs on seeds that nobody has tuned to show what they give together.
+
+## Before
+These are checked runs of 4a966edf, by [the manual's method](../docs/measurements.md#method). No verdict was wrong. Coverage is after the warm-up.
+
+| site | seed | coverage | of raw | years | not exact |
+|---|---|---|---|---|---|
+| `traffic` | 21101 | 0.99983 | 13.0% | 7.35 | 0 |
+| | 21102 | 0.99956 | 12.5% | 6.52 | 0 |
+| | 21103 | 0.99989 | 12.9% | 7.46 | 0 |
+| `field` | 21101 | 0.99996 | 11.0% | 7.49 | 3 |
+| | 21102 | 0.99979 | 11.7% | 7.18 | 1 |
+| `steady` | 21101 | 1 | 9.6% | 11.18 | 0 |
+| `shallow` | 21101 | 0.99952 | 22.4% | 7.38 | 0 |
+| | 21102 | 0.99987 | 23.9% | 7.81 | 0 |
+
+Three more were stopped early and not checked. After round 0, `hot` had 5 rounds that were not exact in 2,374, and 3 in 2,303. `rough` had 1 in 2,111.
+
+## After
+**No whole day has been played on the final firmware.** A day took 100 minutes on the shared machine, and eight changes were taken back after the last days had begun.
+
+The sagging bridge is short enough. Cells are coverage from round 0, rounds that were not exact, and the share of raw.
+
+| seed | 4a966edf | with [the rules for weakening links](weather.md) | without them, at 76f3175a |
+|---|---|---|---|
+| 21101 | 0.877, 17, 41% | 0.899, 17, 37% | 0.863, 22, 44% |
+| 21102 | 0.905, 26, 41% | 0.964, 13, 30% | 0.944, 14, 33% |
+
+So the changes that stayed show no sure gain in a sag, and the target of 0.98 is far off. The rules for weakening links did a little better on these two seeds, and much worse on the two on which they were taken back.
+Two seeds cannot rank designs here. The last column still has two changes to the gateway's waiting and asking, which were [taken back later](time-for-the-verdict.md).
+
+`hot` was stopped after 572 and 548 rounds at ad86d4d2, of which 0 and 2 were not exact after round 0. That is no better than before, and too few to say more.
