@@ -63,7 +63,7 @@ A figure with * is from that release's marks.
 | `a_snapshot_has_every_sensor_that_stays_covered…` | 1/4 | 1/2* | None. Today's firmware has 0/18, so its mark is off, though no cause was traced |
 
 These known issues had no passing seed, and are now also sought on further ones: the sixth round after a gateway's return (2/10), a
-dead aggregator's second wait (3/10), a retired parent (6/13), a sensor 120 hops away (6/10), many snapshots (6/10), a hub's letter (3/6), and some that
+dead aggregator's second wait (3/10; today's firmware has 0/18, so its mark is off), a retired parent (6/13), a sensor 120 hops away (6/10), many snapshots (6/10), a hub's letter (3/6), and some that
 showed on every seed that was tried.
 
 Three tests were wrong in other ways. Two needed a coincidence that only some seeds bring, and now search for one. The third
