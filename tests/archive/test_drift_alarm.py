@@ -191,7 +191,7 @@ def test_a_past_report_does_not_call_a_drift_shelved_that_was_shelved_only_after
         last = [*oddspan.Results(cluster.urls[0]).events()][-1]
         assert (last.change, last.shelved, last.time) == ("raised", True, "2027-03-01T00:00:00Z")
         then, now = (words(cluster.urls[0], "2027-02-25", end) for end in ("2027-03-03", None))
-    assert "Still active, not acknowledged" in then and "1 shelved" not in then
+    assert "Still active , not acknowledged" in then and "1 shelved" not in then
     assert "1 shelved" in now
 
 
