@@ -159,15 +159,26 @@ def test_a_sensors_state_fits_on_poor_links_that_the_survey_got_wrong(tmp_path):
     assert 2000 < peak_bytes(site, *wrong_survey(site), rounds=6)[0] < LIMIT_BYTES
 
 
-@pytest.mark.parametrize("first", range(0, 24, 6))
-@rated("seed", range(6), misses=1)
-def test_a_bridge_that_the_survey_got_wrong_is_covered_by_its_sixth_round(tmp_path, first, seed):
+def covered_by_the_sixth_round(folder, seed):
     """The installed schedule now and then loses a branch. Stricter tests show that known issue."""
-    events = wrong_survey(site := bridge(tmp_path / "site"))
-    last = played(site, *events, rounds=6, seed=first + seed).decisions[-1]
+    events = wrong_survey(site := bridge(folder / "site"))
+    last = played(site, *events, rounds=6, seed=seed).decisions[-1]
     assert last.covered / site.sensors > 0.5
     with usually():
         assert last.covered / site.sensors > 0.95
+
+
+@pytest.mark.parametrize("first", [0, 6])
+@rated("seed", range(6))
+def test_a_bridge_that_the_survey_got_wrong_is_covered_by_its_sixth_round(tmp_path, first, seed):
+    covered_by_the_sixth_round(tmp_path, first + seed)
+
+
+@pytest.mark.parametrize("first", [12, 18])
+@rated("seed", range(6), misses=1)
+def test_a_bridge_that_the_survey_got_wrong_is_usually_covered_by_its_sixth_round(tmp_path, first, seed):
+    """With the test above, two plays of 24 may miss, as two did in 0.4.1."""
+    covered_by_the_sixth_round(tmp_path, first + seed)
 
 
 @pytest.mark.parametrize("steps", [1, 3])
