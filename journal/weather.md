@@ -28,7 +28,7 @@ The same sag without fades, on another bridge and with those six rules, covered 
 5. **Mends feed on themselves.** A late report looks like a break. One trunk grew from 58 nodes to 102, and the sum of its losses from 3.4 to 18.
 6. **The cure comes late.** A parcel has one or two chances for each hop in a round, so a schedule takes 50 to 130 rounds. Repeated mends take its room, and it is thrown away if a branch stays missing meanwhile.
 
-All six points are open. The gain so far has come from [the changes to late branches](lost-branches.md).
+All six points are open. [The changes to late branches](time-for-the-verdict.md) helped on this entry's seeds, but [two fresh seeds](days-around-the-errands.md) show no sure gain.
 
 ## Earlier censuses
 With [this patch](patches/earlier-censuses-count-for-less.patch), the gateway compares each census with the earlier ones. What changes in both directions of a link is drift, and the rest is luck. The more drift, the less the earlier ones count.
