@@ -16,7 +16,12 @@ import inspect
 import tempfile
 from pathlib import Path
 
+import pytest
+
 from harness.known import Symptom, symptom
+
+HANG_S = 1800
+"""The usual time limit is for one play, and such a test can have forty."""
 
 
 class Miss(AssertionError):
@@ -63,7 +68,7 @@ def rated(names, plays, *, misses=0, retrials=(), symptoms=None, further=()):
         signature = inspect.signature(test)
         kept = [each for each in signature.parameters.values() if each.name not in names]
         together.__signature__ = signature.replace(parameters=kept)
-        return together
+        return pytest.mark.timeout(HANG_S)(together)
 
     return decorate
 
