@@ -21,6 +21,20 @@ Three more were stopped early and not checked. After round 0, `hot` had 5 rounds
 
 ## After
 **No whole day has been played on the final firmware.** A day took 100 minutes on the shared machine, and eight changes were taken back after the last days had begun.
+These are those days, of ad86d4d2. No verdict was wrong.
+
+| site | seed | coverage | of raw | years | not exact |
+|---|---|---|---|---|---|
+| `traffic` | 21101 | 0.99989 | 12.9% | 7.82 | 0 |
+| | 21102 | 0.99961 | 12.3% | 7.13 | 0 |
+| | 21103 | 0.99988 | 12.7% | 7.83 | 0 |
+| `field` | 21101 | 0.99993 | 11.0% | 6.95 | 2 |
+| | 21102 | 0.99924 | 11.5% | 7.17 | 1 |
+| `steady` | 21101 | 1 | 9.7% | 11.08 | 0 |
+| `shallow` | 21101 | 0.99973 | 22.3% | 7.77 | 0 |
+| | 21102 | 0.99987 | 23.6% | 7.51 | 0 |
+
+On `traffic`, the 20 worst-off sensors pay 3 to 4% less. `field` did worse on both seeds.
 
 The sagging bridge is short enough. Cells are coverage from round 0, rounds that were not exact, and the share of raw.
 
