@@ -21,6 +21,7 @@ from oddspan.api.watch import StatusWatch
 from oddspan.history.index import AlarmIndex
 from oddspan.log.decision import LACKS_REVISION, refused
 from oddspan.paging import deliveries, indexer, stalls, webhook
+from oddspan.paging.early import EarlyPages
 from oddspan.paging.receiver import Receiver
 
 hook, impatient = receiver.hook, pagers.impatient
@@ -378,15 +379,35 @@ def test_a_survivor_tells_that_it_cannot_save_and_sends_pending_alarms_without_d
         cluster.saving = backend.serving = True
         eventually(lambda: len(hook.accepted) == 5)
         assert get(f"{url}/api/pending/alarms") == []
-    assert [change[:2] for change in changes(handled(hook.accepted))] == [
-        ("raised", ALARM),
-        ("not_saving", "saving-a-0"),
-        ("unsaved_raised", "outlier-6-6"),
-        ("saving_again", "saving-a-0"),
-        ("raised", "outlier-6-6"),
+    sent = [(each["saved"], *change[:2]) for each in handled(hook.accepted) for change in changes([each])]
+    assert len(hook.accepted) == 5 and sent[:3] == [
+        (True, "raised", ALARM),
+        (False, "not_saving", "saving-a-0"),
+        (False, "unsaved_raised", "outlier-6-6"),
     ]
-    assert [each["saved"] for each in hook.accepted] == [True, False, False, False, True]
+    assert sorted(sent[3:]) == [(False, "saving_again", "saving-a-0"), (True, "raised", "outlier-6-6")]
     assert "waiting to hear from b" in hook.accepted[1]["changes"][0]["reason"]
+
+
+def test_a_saved_alarm_does_not_wait_until_the_log_is_told_what_went_ahead(
+    tmp_path, hook, impatient, monkeypatch
+):
+    """The end of the outage does wait for that, so either of the two may come first."""
+    released, notes = threading.Event(), EarlyPages.notes
+    monkeypatch.setattr(EarlyPages, "notes", lambda *given: released.wait(60) and notes(*given))
+    with served(small_site(tmp_path), tmp_path, webhook=hook.url) as cluster:
+        pending = [decide(cluster.site, number, [4]) for number in range(3)]
+        cluster.saving, cluster.pending = False, pending
+        eventually(lambda: told(hook, "unsaved_raised"))
+        cluster.pending = []
+        for decision in pending:
+            cluster.save(decision)
+        cluster.saving = True
+        assert eventually(lambda: told(hook, "raised")) == [ALARM]
+        assert not told(hook, "saving_again")
+        released.set()
+        eventually(lambda: told(hook, "saving_again"))
+    assert [*handled(hook.accepted)] == hook.accepted
 
 
 @pytest.mark.parametrize("change", ["raised", "unsaved_raised"], ids=["its event is saved", "only its round"])
