@@ -10,8 +10,9 @@ FILLER = 333.333
 
 
 def chirpstack(name, stamp, decoded, **more):
+    """Its gateway has GPS, so the server's own time must not count."""
     device = {"deviceName": name, "devEui": "00aa00bb00cc0001", "tags": {}}
-    radio = [{"gatewayId": "00aa", "nsTime": "2031-01-01T00:00:00+00:00", "rssi": -97}]
+    radio = [{"gatewayId": "00aa", "nsTime": "2031-01-01T00:00:00+00:00", "timeSinceGpsEpoch": "1489996818s"}]
     own = {"fCnt": 7, "fPort": 2, "data": "AAAA", "object": decoded} if decoded else {"batteryLevel": 71.5}
     return {"time": stamp, "deviceInfo": device, "rxInfo": radio} | own | more
 

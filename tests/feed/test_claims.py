@@ -221,12 +221,10 @@ def test_a_held_line_gets_its_temperature_from_a_thermometer_s_own_line(begin, p
         assert found == [601, 609]
 
 
-@known_issue("an uplink of ChirpStack goes by its gateway's clock")
 def test_an_uplink_whose_gateway_s_clock_has_gone_back_gets_the_server_s_time(begin):
     message = chirpstack("H1", "2012-01-01T00:00:00Z", {"strain": 601}, rxInfo=[{"nsTime": TIME}])
     (verdict, *_) = heard(begin, lora("chirpstack"), message).run(20)
-    with symptom():
-        assert verdict.time_ms == 1_805_961_600_000
+    assert verdict.time_ms == 1_805_961_600_000
 
 
 @pytest.mark.parametrize("listed", ["*", "b*"])
@@ -265,3 +263,20 @@ def test_what_ignore_had_not_passed_over_is_read_once_its_sensor_is_added(
     assert "kept" in bench.warning
     bench.revise(wired_site(tmp_path / "revised", 9, more=f'{more}{then} = "H9"'), dated=True)
     assert {*judged(bench)} == {601, 609}
+
+
+@pytest.mark.parametrize(
+    ("own", "gateways"),
+    [
+        ("2027-03-25T08:30:00Z", [{"nsTime": "2027-03-25T08:00:01Z"}, {"nsTime": TIME}]),
+        (TIME, [{"nsTime": "2027-03-25T08:00:20.123456789+00:00"}]),
+        (TIME, [{"nsTime": "2027-03-25T09:00:00Z", "timeSinceGpsEpoch": "1489996818s"}]),
+        (TIME, [{"nsTime": "noon"}]),
+        (TIME, [{}]),
+    ],
+    ids=["a fast clock", "a sound one", "kept by a gateway with GPS", "damaged", "no time of the server"],
+)
+def test_an_uplink_keeps_its_gateway_s_time_unless_the_server_s_shows_that_wrong(begin, own, gateways):
+    message = chirpstack("H1", own, {"strain": 601}, rxInfo=gateways)
+    (verdict, *_) = heard(begin, lora("chirpstack"), message).run(20)
+    assert verdict.time_ms == 1_805_961_600_000

@@ -4,6 +4,8 @@ A preset knows its envelope, and leaves it out. All that a user's codec or progr
 """
 
 from collections.abc import Callable, Iterator
+from contextlib import suppress
+from datetime import datetime, timedelta
 from decimal import Decimal
 from typing import Any, Final, NamedTuple
 
@@ -14,6 +16,8 @@ from oddspan.settings.schema import Declaration
 
 _RELATIVE_S: Final = 2**28
 """A time of SenML below this counts from the present."""
+_DRIFT: Final = timedelta(seconds=30)
+"""How far recent releases of ChirpStack let a gateway's clock differ from their own."""
 _SENML_KEYS: Final = {"bn", "bt", "bu", "bv", "bs", "bver", "n", "t", "u", "v", "vb", "vs", "vd", "s", "ut"}
 
 
@@ -45,8 +49,19 @@ def _chirpstack(event: dict[str, Any]) -> Records:
     device = event["deviceInfo"]
     if "object" in event or "fPort" in event:
         names = {"device": device.get("deviceName"), "device_eui": device.get("devEui")}
-        decoded, time = event.get("object"), event.get("time")
+        decoded, time = event.get("object"), _reception(event)
         yield from _uplink(decoded, event.get("fPort"), device.get("devEui"), received_at=time, **names)
+
+
+def _reception(event: dict[str, Any]) -> Any:
+    """Older releases pass on a gateway's own clock unchecked, and that may have started in any year."""
+    time, gateways = event.get("time"), event.get("rxInfo") or ()
+    with suppress(ValueError, TypeError, AttributeError):  # Nothing then shows that `time` is wrong.
+        served = min(datetime.fromisoformat(each["nsTime"]) for each in gateways if "nsTime" in each)
+        has_gps = any(each.get("timeSinceGpsEpoch") for each in gateways)
+        if not has_gps and abs(datetime.fromisoformat(time or "") - served) > _DRIFT:
+            return served.isoformat()
+    return time
 
 
 def _things_stack(event: dict[str, Any]) -> Records:
