@@ -6,8 +6,8 @@
 
 **Cause.** Any return counted as sending in turn.
 
-**Fix.** It does not if the other device began after this one's last record, and has sent several.
+**Fix.** It does not if this device has paused for over 2.5 of its intervals, and the other has sent several meanwhile. At first only a device that began in the pause was excused, which held a stand-in that served twice.
 
-**Cost.** A slow namesake gets one more record judged before both are held. A stand-in that serves a second time still has its first uplink held (`test_a_stand_in_that_serves_a_second_time_is_read_at_once`). Excusing every run of several uplinks would let two namesakes that each send in pairs pass for one device.
+**Cost.** A slow namesake gets one more record judged before both are held. So does one that loses two uplinks in a row. A pause must also last 2.5 rounds, or two namesakes that each send in pairs would pass for one device. Those whose pairs are further apart still do.
 
-**Test.** `test_a_device_that_comes_back_after_its_stand_in_is_read_at_once`.
+**Test.** `test_a_device_that_comes_back_after_its_stand_in_is_read_at_once` and `test_a_stand_in_that_serves_a_second_time_is_read_at_once`.

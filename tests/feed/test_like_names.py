@@ -7,7 +7,6 @@ import shutil
 import pytest
 
 from harness.feeds import append, readings, wired_site
-from harness.known import known_issue, symptom
 from harness.made_servers import chirpstack, things_stack
 from harness.slices import small_slices
 from oddspan.feed.held import by_cause
@@ -213,15 +212,13 @@ def test_a_device_that_comes_back_after_its_stand_in_is_read_at_once(begin):
     assert by_sensor(bench) == {"H1": [*range(600, 606)]} and "kept" not in bench.warning
 
 
-@known_issue("a device's second return is taken for sending in turn")
 def test_a_stand_in_that_serves_a_second_time_is_read_at_once(begin):
     bench, logger = begin(at=7, more=UPLINKS.format("chirpstack"), connects=False)
     for record, eui in enumerate(["00aa", "00aa", "00ff", "00ff"] * 2):
         bench.hear((eui, json.dumps(uplink("chirpstack", eui, logger.stamp(record), 600 + record))))
     found = by_sensor(bench)["H1"]
     assert found[:6] == [*range(600, 606)]
-    with symptom():
-        assert found == [*range(600, 608)]
+    assert found == [*range(600, 608)]
 
 
 @pytest.mark.parametrize("stands_in", [range(20, 40), range(20, 60)], ids=["for a while", "for good"])
@@ -234,3 +231,22 @@ def test_a_device_that_stands_in_amid_a_long_backlog_is_no_namesake(begin, stand
                 bench.hear((eui, json.dumps(uplink("chirpstack", eui, logger.stamp(record), 600 + record))))
             bench.run(70)
     assert sorted(by_sensor(bench)["H1"]) == [*range(600, 660)] and "kept" not in bench.warning
+
+
+@pytest.mark.parametrize("lost", [None, 4])
+def test_a_namesake_that_keeps_its_pace_is_not_taken_for_a_device_that_is_back(begin, lost):
+    bench, logger = begin(at=14, more=UPLINKS.format("chirpstack"), connects=False)
+    for record in range(14):
+        own = [("00ff", record, 700)] + [("00aa", record + 0.2, 600 + record)] * (record % 2 == 0)
+        for eui, at, value in own[: 1 if record == lost else 2]:
+            bench.hear((eui, json.dumps(uplink("chirpstack", eui, logger.stamp(at), value))))
+    assert {*by_sensor(bench)["H1"]} <= {600, 602, 700} and "both send as H1" in bench.warning
+
+
+def test_two_namesakes_that_each_send_in_pairs_are_held(begin):
+    bench, logger = begin(at=6, more=UPLINKS.format("chirpstack"), connects=False)
+    for record in range(6):
+        for eui, offset in ("00aa", 0), ("00aa", 0.1), ("00ff", 0.3), ("00ff", 0.4):
+            bench.hear((eui, json.dumps(uplink("chirpstack", eui, logger.stamp(record + offset), 600))))
+    bench.run(60)
+    assert sum(each.lines for each in by_cause(bench.spool).values()) >= 10
