@@ -206,7 +206,6 @@ def test_a_line_stays_behind_a_further_header_in_its_own_file_s_backlog(running,
     assert_all_saved(bench, logger, PIER, range(PAST))
 
 
-@known_issue("a file's end is read early only if no unread line may be a header")
 def test_a_live_overload_goes_before_its_own_backlog_though_that_has_a_remark(running, path):
     bench, logger = running
     write(path, logger, PIER, range(PAST - 100))
@@ -214,8 +213,29 @@ def test_a_live_overload_goes_before_its_own_backlog_though_that_has_a_remark(ru
     write(path, logger, PIER, range(PAST - 100, PAST))
     write(path, logger, PIER, [PAST], 900)
     verdicts_before_the_overload(bench)
+    assert unread_bytes(bench) > path.stat().st_size / 2
+
+
+@known_issue("a file's end is read early only if no unread line is a header")
+def test_a_live_overload_goes_before_its_own_backlog_though_that_has_a_further_header(running, path):
+    bench, logger = running
+    write(path, logger, PIER, range(PAST - 100))
+    append(path, "time,H5,H6,H7,H8\n")
+    write(path, logger, PIER, range(PAST - 100, PAST))
+    write(path, logger, PIER, [PAST], 900)
+    verdicts_before_the_overload(bench)
     with symptom():
         assert unread_bytes(bench) > path.stat().st_size / 2
+
+
+def test_a_line_stays_behind_a_further_header_that_has_no_word_of_the_one_before(running, path):
+    bench, logger = running
+    write(path, logger, PIER, range(PAST - 100))
+    append(path, "logger restarted\nwhen,H8,H7,H6,H5\n")
+    write(path, logger, PIER[::-1], range(PAST - 100, PAST))
+    write(path, logger, PIER[::-1], [PAST], 900)
+    bench.run(70)
+    assert not any(own.value == 900 for x in bench.verdicts() if (own := values_of(x).get(4)))
 
 
 def test_a_tail_keeps_the_order_of_autumn_s_two_hours(begin, path):

@@ -146,6 +146,17 @@ class PieceReader:
         except Exception as error:
             return [_fault_of(error).cause]
 
+    def has_header(self, piece: Piece, lines: list[bytes]) -> bool:
+        """Whether any of these lines, which are no records, would end the head of a table's next piece."""
+        try:
+            for own, head in zip(self._pins.claims.copies(piece), self.heads_of(piece), strict=True):
+                texts = self._decoded(_Part(own, self._pins.declared(own), lines))
+                if isinstance(head, str) or any(self._heads.is_header(head, each) for each in texts):
+                    return True
+        except Exception as error:
+            return bool(_fault_of(error))
+        return False
+
     def read(
         self, pieces: list[Queued], stage: Stage, overtakes: bool, now_us: int, is_sure: bool
     ) -> tuple[list[SourcedRecords], bool]:
@@ -235,12 +246,14 @@ class PieceReader:
     def _encoding(self, part: _Part) -> str | None:
         return (part.declared.stated if part.declared else self._pins.proposer(part.piece).usual).encoding
 
-    def _file(self, part: _Part) -> None:
-        piece = part.piece
-        encoding = None if piece.body.startswith(codecs.BOM_UTF8) else self._encoding(part)
-        lines = [
+    def _decoded(self, part: _Part) -> list[str]:
+        encoding = None if part.piece.body.startswith(codecs.BOM_UTF8) else self._encoding(part)
+        return [
             line.decode(encoding or "utf-8", "replace").removeprefix("\ufeff") for line in part.lines or ()
         ]
+
+    def _file(self, part: _Part) -> None:
+        piece, lines = part.piece, self._decoded(part)
         if lines and lines[-1] and not lines[-1].endswith(("\r", "\n")):
             row = piece.row + len(lines) - 1  # 0.4.1 kept some lines above an unended one, which were read.
             if not (part.declared and part.declared.whole_files):

@@ -122,7 +122,10 @@ class Feed:
         """Those that have more to give at once."""
         self._unread = Unread.NOTHING
         self._tails = Tails(
-            spool.db, lambda: self._rounds.cells.begin_tail(), lambda piece: self._pieces.heads_of(piece)
+            spool.db,
+            lambda: self._rounds.cells.begin_tail(),
+            lambda piece: self._pieces.heads_of(piece),
+            lambda piece, lines: self._pieces.has_header(piece, lines),
         )
 
     @property

@@ -9,6 +9,7 @@ import re
 import sqlite3
 from collections.abc import Callable
 from dataclasses import dataclass
+from itertools import filterfalse
 from typing import Final
 
 from oddspan.feed import queues
@@ -25,6 +26,8 @@ MOST_STREAMS: Final = 8
 """Of those that a queue gets at once, the newest. A folder's older files have no live records."""
 SEARCHED_BYTES: Final = 128 << 20
 """For a header, in one step."""
+_REMARK_BYTES: Final = 4096
+"""To ask the reader about a line takes as long as to search so many."""
 _A_WORD: Final = re.compile(r"[A-Za-z]{2,}")
 _A_STAMP: Final = re.compile(A_STAMP.pattern.encode())
 _LETTERS: Final = bytes(each if bytes([each]).isalpha() else ord(" ") for each in range(256))
@@ -58,10 +61,12 @@ class Tails:
         db: sqlite3.Connection,
         on_begin: Callable[[], None],
         heads_of: Callable[[Piece], list[Head | str]],
+        has_header: Callable[[Piece, list[bytes]], bool],
     ) -> None:
         self._db = db
         self._on_begin = on_begin
         self._heads_of = heads_of
+        self._has_header = has_header
         self._tails: dict[_Key, _Tail] = {}
         self._lasts: dict[_Key, int] = {}
         """The id of each stream's last piece, in the queues that were long at the last look."""
@@ -112,30 +117,36 @@ class Tails:
         return pieces
 
     def _is_clear(self, key: _Key, tail: _Tail) -> bool:
-        """A header has no time in it, or else a clock's heading, or a first word of the head before."""
-        if (words := self._head_words(key)) is None:
+        """A header has a clock's heading, or a first word of the head before, or else no time in it.
+
+        A remark has no time either, so the reader is asked about such lines.
+        """
+        (first,) = queues.portion(self._db, f"{_IN_STREAM} ORDER BY id LIMIT 1", key).pieces
+        if (words := self._head_words(first.piece)) is None:
             return False
         room = SEARCHED_BYTES
         sql = f"SELECT id, unended, body {_IN_STREAM} AND id > ? AND id <= ? ORDER BY id"
         for own, unended, body in self._db.execute(sql, (*key, tail.searched, tail.after)):
-            stamps = map(_A_STAMP.search, filter(None, lines := body.splitlines()))
-            if room <= 0 or unended or any(word in body for word in words) or not all(stamps):
+            if room <= 0 or unended or any(word in body for word in words):
+                return False
+            undated = [*filterfalse(_A_STAMP.search, filter(None, lines := body.splitlines()))]
+            if undated and (not words or self._has_header(first.piece, undated)):
                 return False
             if words and any(map(_is_a_clock, {*body.translate(_LETTERS).split()})):
                 return False
-            tail.searched, room = own, room - len(body) - queues.LINE_BYTES * len(lines)
+            tail.searched = own
+            room -= len(body) + queues.LINE_BYTES * len(lines) + _REMARK_BYTES * len(undated)
         return True
 
-    def _head_words(self, key: _Key) -> set[bytes] | None:
+    def _head_words(self, first: Piece) -> set[bytes] | None:
         """None if they could not show a further header. A file of JSON has no opening, and no such words."""
         sql = "SELECT text FROM openings WHERE stream = ? ORDER BY row DESC LIMIT 1"
-        if not (opening := self._db.execute(sql, key[1:]).fetchone()):
+        if not (opening := self._db.execute(sql, (first.stream,)).fetchone()):
             return set()
         if not A_STAMP.search(opening[0]):  # Its form may depend on its records.
             return None
         words = {b"TOA5"}
-        (first,) = queues.portion(self._db, f"{_IN_STREAM} ORDER BY id LIMIT 1", key).pieces
-        for head in self._heads_of(first.piece):
+        for head in self._heads_of(first):
             if isinstance(head, str) or (A_STAMP.search(head.header) and not _A_WORD.search(head.header)):
                 return None
             texts = *head.lines, *(head.layout.headings[n] for n in head.layout.clock if head.header)
