@@ -280,6 +280,26 @@ def test_an_added_gauge_s_first_records_keep_its_first_zero_though_its_last_was_
     assert [*map(readings, bench.late)] == [[600, 609]]
 
 
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("zeros", [[100], [100, 200]])
+def test_a_feed_needs_no_command_once_all_lost_revisions_have_been_saved_again(pier, zeros, restarts):
+    pier.record()
+    backup = pier.bench.backup()
+    for zero in zeros:
+        pier.revise(zero)
+        pier.record()
+    pier.bench.restore(backup)
+    for zero in zeros:
+        assert pier.record() == []
+        pier.revise(zero)
+        if restarts:
+            pier.bench.restart()
+    pier.record()
+    assert pier.zeros == [0, *zeros, *[zeros[-1]] * (len(zeros) + 1)] and not pier.bench.feed.standstill
+    pier.bench.lose_folder()
+    assert len(pier.zeros) == 2 * len(zeros) + 2
+
+
 @known_issue("a feed whose revisions the log lacks stands still until `recover-revisions` is run")
 def test_live_records_are_judged_once_the_site_that_a_restore_lost_is_saved_again(restored):
     restored.revise(200)

@@ -75,8 +75,8 @@ class RevisionCopy:
         pairs = takewhile(lambda pair: pair[0] == pair[1], zip(self._digests, history.digests, strict=False))
         common = sum(1 for _ in pairs)
         if 0 < common < len(self._digests):
-            if not (leads and self._spool.recall("settled", bytes) in history.digests):
-                self._stand_still(history, common, leads)
+            if not (leads and self._is_settled(history, common)):
+                self._stand_still(common)
                 return False
             self._rename(history, common)
         if self.standstill or tuple(self._digests) != history.digests:
@@ -110,7 +110,7 @@ class RevisionCopy:
             first = first if twin is None else twin + 1
         return found
 
-    def _stand_still(self, history: History, common: int, leads: bool) -> None:
+    def _stand_still(self, common: int) -> None:
         last = len(self._digests) - 1
         which = f"revision {last}" if common == last else f"revisions {common} to {last}"
         self.standstill = (
@@ -118,13 +118,20 @@ class RevisionCopy:
             f" After a restore, run `oddspan recover-revisions {self._spool.path.parent} --to URL` on the"
             " feed's machine"
         )
-        if leads and self._told != history.digests[-1]:
+
+    def _is_settled(self, history: History, common: int) -> bool:
+        """By the command, or as a leader's log has the very revisions again. Otherwise it notes the loss."""
+        if self._spool.recall("settled", bytes) in history.digests:
+            return True
+        if self._told != history.digests[-1]:
             self._told, twins = history.digests[-1], self._twins(history, common)
             back = [*takewhile(lambda number: number is not None, (twin for _, twin in twins))]
             lost = [revision for revision, _ in twins[len(back) :]]
             newer = [each for each in history.revisions[common:] if each.number not in back]
             latest = history.revisions[-1]
             self._spool.remember("loss", Loss(latest.number, self._told, latest.files.digest, lost, newer))
+            return not (lost or newer)
+        return False
 
     def _rename(self, history: History, common: int) -> None:
         """The rounds of a lost revision go by its twin. Without one, the revision before it goes on."""
