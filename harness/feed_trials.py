@@ -362,7 +362,10 @@ class Trial:
         at, answers = self.truth[name, raw], []
         for time_ms in [x for x in revisions if abs(at - x / 1000) <= self._round_s / 2] or [min(revisions)]:
             site = self._taker(name, revisions[time_ms])
-            answers.append(site and (name in UNITS or raw >= (site.channels[0].range or [0])[0] * PER_UNIT))
+            low = site and (site.channels[0].range or [0])[0]
+            if self._own_zero(name, at, time_ms / 1000) is not None:  # It has that revision's range too.
+                low = self._meant[self._meant_at(at)][2]
+            answers.append(site and (name in UNITS or raw >= low * PER_UNIT))
         return all(answers), any(answers)
 
     def _check(self):
