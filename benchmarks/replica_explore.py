@@ -7,7 +7,7 @@ import argparse
 import time
 from concurrent.futures import ProcessPoolExecutor
 
-from harness.log.explorer import PAIR, Bounds, Explorer
+from harness.log.explorer import NEWCOMER, PAIR, Bounds, Explorer
 
 CASES = [
     (Bounds(wipes=1, held=1), True),
@@ -39,6 +39,8 @@ CASES = [
     (Bounds(led=True, campaigns=0, changes=1, waivers=1, wipes=1, first=PAIR), True),
     (Bounds(led=True, campaigns=0, changes=1, waivers=1, rollbacks=1, backups=True, first=PAIR), True),
     (Bounds(led=True, campaigns=0, records=0, changes=1, waivers=2, wipes=1, first=PAIR), True),
+    (Bounds(led=True, campaigns=0, changes=1, waivers=1, wipes=1, first=NEWCOMER), True),
+    (Bounds(led=True, campaigns=1, changes=1, wipes=2, lost_at_once=2, first=NEWCOMER), True),
     (Bounds(founders=2, led=True, campaigns=1, wipes=2, lost_at_once=2, choosing=True), True),
     (Bounds(led=True, campaigns=0, wipes=3, lost_at_once=3, choosing=True), True),
 ]

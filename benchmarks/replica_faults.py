@@ -11,7 +11,7 @@ from tempfile import TemporaryDirectory
 from unittest.mock import patch
 
 from harness.log import planted
-from harness.log.changes import AwaitsOperator, simulate_changes
+from harness.log.changes import simulate_changes
 from harness.log.faults import simulate
 from harness.log.runbook import simulate_runbook
 from harness.log.stations import BrokenPromise
@@ -25,9 +25,6 @@ def sound(seeds, simulate):
     for seed in seeds:
         try:
             stations, counts, recovery_s = simulate(seed)
-        except AwaitsOperator:
-            print(f"seed {seed} ends waiting for an operator, which is a known issue")
-            continue
         except Exception as error:
             error.add_note(f"seed {seed}")
             raise

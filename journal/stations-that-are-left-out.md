@@ -22,8 +22,7 @@ b's disk and every message to it are the same in both, so no rule can go on in t
 
 - If the third station is away and one of the pair then loses its disk, the two used to go on by themselves. They now wait for the third, or for `replace-station --accept-loss`.
   That ends every user's token, although most often nothing was lost.
-- A new station's empty disk counts as a loss until it has caught up, as nobody can tell it from an emptied one. Seed 103 of the simulation showed that: it emptied a voter's disk
-  while a new station had yet to start, and the cluster waited for an operator, where 0.5.0 went on. The simulation still plays such losses, and names a seed that ends in this wait. One of 191 did.
+- A new station's empty disk counted as a second loss at first. [The log now says that it is new](bugs/new-station-counted-as-a-second-loss.md).
 - `go-on-without` refuses to recall a station that has lost its data.
 - A station whose file is broken, but still works, keeps it until the third is up too.
 - `promote` seats two stations, and the pair adds the third, since two empty members would wait for each other.

@@ -3,14 +3,9 @@
 from harness.log.faults import RECOVERY_S, Faults
 from harness.log.stations import BrokenPromise, Stations
 from harness.log.workload import Rounds
-from oddspan.log.membership import last_membership
 from oddspan.log.node import ReplicaNode
 
 MACHINES, COPY = "abcd", "e"
-
-
-class AwaitsOperator(BrokenPromise):
-    """The known issue of a disk that is lost before a new station has caught up."""
 
 
 class Changes(Faults):
@@ -25,7 +20,6 @@ class Changes(Faults):
         self._order, self._waivers = None, []
         self._replaced = {}
         """Each station that has lost its vote by a waiver, and that waiver's `notes`."""
-        self.has_lost_beside_an_empty_disk = False
 
     def __call__(self):
         super().__call__()
@@ -78,16 +72,7 @@ class Changes(Faults):
         return False
 
     def _lose(self, name, how, *details):
-        """A new station's empty disk counts as lost data, as nobody can tell it from an emptied one."""
-        if self._waivers:
-            return False
-        stations = self.stations
-        states = {each: stations.machines[each].disk.synced.state for each in MACHINES}
-        proposed = (last_membership(state.proposal.records) for state in states.values() if state.proposal)
-        seated = {each for members in (stations.members, *proposed) if members for each in members.stations}
-        if (played := super()._lose(name, how, *details)) is not False:
-            self.has_lost_beside_an_empty_disk |= any(states[each].lost for each in seated - {name})
-        return played
+        return False if self._waivers else super()._lose(name, how, *details)
 
     def finish(self):
         """The last edit must keep the two that vote, and reach every machine."""
@@ -120,6 +105,5 @@ def simulate_changes(seed, seconds=90, replica_node=ReplicaNode):
 
     if (recovery_s := stations.run_until(recovered, RECOVERY_S + 60, rounds)) is None:
         reasons = [stations.status(name).reason for name in stations.names]
-        is_known = faults.has_lost_beside_an_empty_disk and "have lost data" in str(reasons)
-        raise (AwaitsOperator if is_known else BrokenPromise)(f"no recovery: {reasons}")
+        raise BrokenPromise(f"no recovery: {reasons}")
     return stations, faults.counts, recovery_s

@@ -41,6 +41,7 @@ from oddspan.log.trust import Trust
 
 NAMES = "abcd"
 PAIR = Membership(("a", "b", "c"), left_out="c")
+NEWCOMER = PAIR.with_third("c")
 
 
 @dataclass(frozen=True)
@@ -298,13 +299,15 @@ class Explorer:
         return self._locals.number(frozen), records and (self._logs.number(records),)
 
     def _choose(self, replica, peer, report):
-        """The choice is made at a later beat, of a station that has no log."""
+        """The choice is made at a later beat, and the others have had no log at some time."""
         trust, empty = (
             self._trust(replica, None, Disks(), 0),
             ReplicaReport(State(), Role.RECOVERING, 0, None),
         )
         trust.admits(peer, Heartbeat(self._identity, report), None, 0)
-        trust.admits("another", Heartbeat(None, empty), None, 60)
+        for other in {*NAMES} - {peer, replica.name}:
+            if trust.identity is None:
+                trust.admits(other, Heartbeat(None, empty), None, 60)
         return trust.identity is not None
 
     def _thaw(self, local):
@@ -330,12 +333,12 @@ class Explorer:
         strangers = [name for name in self._names if name not in now.seats]
         choices = [{name, *strangers, ""} if strangers else {name} for name in (*now.seats, "")[:3]]
         found = (
-            Membership(seats, left_out)
+            Membership(seats, left_out, is_new=left_out in strangers)
             for seats in sorted(product(*choices))
             if len(set(seats)) == 3
             for left_out in sorted({"", *seats})
         )
-        gone = [now.leaving_out(replica.gone, is_gone=True)] if replica.gone in now.seats else []
+        gone = [replica.without_the_gone] if replica.without_the_gone else []
         return gone + [
             each
             for each in found
@@ -380,7 +383,7 @@ class Explorer:
 
     def _voters(self, log, is_recalled):
         members = last_membership(self._logs[log]) or Membership(self._founders)
-        return [NAMES.index(name) for name in (members.stations if is_recalled else members.voters)]
+        return [NAMES.index(name) for name in (members.eligible if is_recalled else members.voters)]
 
     def _holds(self, local, log):
         """How many of the log's records this station has on disk, or None if it has saved something else."""

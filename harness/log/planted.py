@@ -111,6 +111,11 @@ class NeverAsksTheStationThatIsLeftOut(Replica):
         return self.members.voters | self.next_members.voters | self._members_after(self.inherited).voters
 
 
+class RecallsANewStation(Replica):
+    def _voters_of(self, members):
+        return super()._voters_of(structs.replace(members, is_new=False))
+
+
 class TakesItsOwnTermForANewLog(Replica):
     """With `ForgetsTheTermOfItsLog`, as 0.5.0 did."""
 

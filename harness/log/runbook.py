@@ -62,7 +62,7 @@ class Site(Stations):
 
 class Operator:
     def __init__(self, site, copies):
-        self.copies, self._last_loss = copies, 0
+        self.copies, self._last_loss, self._orders = copies, 0, []
         self.site, self.random, self.rounds = site, site.random, Rounds(site)
         self.listed, self.backups, self.told, self._kinds = site.names, [], [], []
         site.edit_files(self.listed, self.copies)
@@ -152,9 +152,8 @@ class Operator:
 
     def go_on_without(self, gone):
         """The station that is named may only be paused or cut off."""
-        for name in self.site.running():
-            if name in self.listed and name != gone:
-                self.site.machines[name].replica_node.go_on_without(gone)
+        asked = (name for name in self.site.running() if name in self.listed and name != gone)
+        self._orders = [self.site.machines[name].replica_node.go_on_without(gone) for name in asked]
 
     def recall(self, away, gone):
         """One is left out, one of the pair fails, and the first takes its place. More may then fail."""
@@ -256,6 +255,10 @@ class Operator:
             self.do(self.replace, self.random.choice(lost), True)
         elif unlisted := known - {*self.listed}:
             self.do(self.go_on_without, min(unlisted))
+            self.wait(1)
+            if all("replace-station" in str(order.exception(0)) for order in self._orders):
+                members = (each.members for each in said.values() if each.members)
+                self.do(self.edit, "".join(sorted(max(members, key=lambda each: each.notes).stations)))
 
     def _accept(self, name, doubts):
         self.told.append(f"{self.site.now_s:.0f}s loss_accepted {doubts}")

@@ -6,6 +6,11 @@
 
 **The cause.** A copy's log counted like a station's in that choice.
 
-**The fix.** It counts only if no station shows a log. An empty station that hears only the copy for its first 3 s still takes the old log, and then says that it was initialised apart.
+**The fix.** It counts only once every other station has shown that it has none. At first it counted if no station had shown one within 3 s. A station that started before
+the one with the new log then took the old log, and nothing was saved until both were emptied.
 
-**Test.** `test_a_copy_of_an_earlier_log_does_not_stop_an_empty_station_from_taking_the_new_one`.
+**An option that lost.** Such a station could drop the copy's log when a station shows another. But it would delete records by itself, and the copy might be gone by then.
+
+**Cost.** Empty stations take nothing from a copy while a listed station is away. They could save nothing then in any case, as `replace-station` needs that station too.
+
+**Test.** `test_a_copy_of_an_earlier_log_does_not_stop_an_empty_station_from_taking_the_new_one`, and `test_a_station_that_starts_before_the_new_log_s_first_does_not_keep_an_old_copy_s_log`.

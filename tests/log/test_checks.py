@@ -4,13 +4,14 @@ import pytest
 
 from harness.log import planted
 from harness.log.changes import simulate_changes
-from harness.log.explorer import PAIR, Bounds, Explorer, Violation
+from harness.log.explorer import NEWCOMER, PAIR, Bounds, Explorer, Violation
 from harness.log.faults import simulate
 from harness.log.runbook import simulate_runbook
 from harness.log.stations import BrokenPromise
 from oddspan.log import node, prospect
 
 RECALL_AND_LOSS = Bounds(led=True, campaigns=0, records=0, changes=1, waivers=1, wipes=1, first=PAIR)
+LOSS_BESIDE_A_NEWCOMER = Bounds(led=True, campaigns=0, changes=1, waivers=1, wipes=1, first=NEWCOMER)
 ALL_EMPTY_BESIDE_A_COPY = Bounds(founders=2, led=True, campaigns=0, wipes=2, lost_at_once=2, choosing=True)
 
 
@@ -78,6 +79,7 @@ def test_no_order_of_events_loses_a_round_as_the_membership_changes(bounds):
         (planted.AWaiverCoversAnEmptyDisk, Bounds(led=True, campaigns=0, waivers=1, wipes=1)),
         (planted.TheGoneStationStillVotes, Bounds(led=True, campaigns=1, waivers=1, first=PAIR)),
         (planted.NeverAsksTheStationThatIsLeftOut, RECALL_AND_LOSS),
+        (planted.RecallsANewStation, LOSS_BESIDE_A_NEWCOMER),
     ],
 )
 def test_the_explorer_finds_a_planted_bug(bug, bounds):

@@ -575,15 +575,13 @@ def begun_anew_beside_a_copy():
     return stations
 
 
-@known_issue("an empty station that hears only a copy takes that copy's log")
 def test_a_station_that_starts_before_the_new_log_s_first_does_not_keep_an_old_copy_s_log():
     stations = begun_anew_beside_a_copy()
     stations.start("x"), stations.start("b")
     stations.run(5)
     stations.heal()
     stations.run(10)
-    with symptom():
-        assert stations.status("b").identity.log == "new"
+    assert stations.status("b").identity.log == "new"
 
 
 def test_a_copy_of_an_earlier_log_does_not_stop_an_empty_station_from_taking_the_new_one():
@@ -741,7 +739,6 @@ def test_two_stations_save_on_though_one_of_them_was_cut_off_until_the_third_die
         assert saves
 
 
-@known_issue("a new station's empty disk counts as a second loss")
 def test_one_lost_disk_before_a_new_station_has_started_needs_no_operator():
     stations, rounds = saving(leave_out_s=5)
     stations.retire("c")
@@ -750,9 +747,21 @@ def test_one_lost_disk_before_a_new_station_has_started_needs_no_operator():
     assert {*stations.members.stations} == {*"abd"}
     stations.restore("a")
     stations.start("a"), stations.start("d")
-    saves = saves_again(stations, rounds, 60)
-    with symptom():
-        assert saves
+    assert saves_again(stations, rounds, 60)
+
+
+def test_a_new_station_cannot_take_a_voters_place_before_it_has_voted():
+    stations, rounds = with_copy()
+    stations.retire("c"), stations.kill("x")
+    stations.run(3, rounds)
+    stations.edit_files("abx")
+    assert stations.run_until(lambda: "x" in stations.members.stations, 20, rounds) is not None
+    stations.run(1, rounds)
+    stations.kill("b"), stations.start("x")
+    stations.run(5)
+    given = stations.machines["a"].replica_node.go_on_without("b")
+    stations.run(1)
+    assert "x is new, and has never voted" in str(given.exception(0))
 
 
 @known_issue("a station that restarts waits for every voter, and the exchange is not saved yet")

@@ -28,6 +28,8 @@ class Membership(Struct, frozen=True, array_like=True, tag="membership"):
     """The log's size once this was saved. A log's first membership is in its identity, and has no note."""
     is_gone: bool = False
     """An operator has said so of the station that is left out."""
+    is_new: bool = False
+    """The station that is left out has had no vote since it got its seat."""
 
     @property
     def stations(self) -> tuple[str, ...]:
@@ -37,18 +39,23 @@ class Membership(Struct, frozen=True, array_like=True, tag="membership"):
     def voters(self) -> frozenset[str]:
         return frozenset(self.seats) - {"", self.left_out}
 
+    @property
+    def eligible(self) -> frozenset[str]:
+        """The voters, and a former one that a `Waiver` may recall."""
+        return self.voters if self.is_new else frozenset(self.stations)
+
     def seat(self, name: str) -> int:
         """One that is no member ranks behind all."""
         return self.seats.index(name) if name in self.seats else SEATS
 
     def leaving_out(self, name: str, is_gone: bool = False) -> "Membership":
         """With no name, all vote."""
-        return Membership(self.seats, name, is_gone=is_gone)
+        return Membership(self.seats, name, is_gone=is_gone, is_new=self.is_new and name == self.left_out)
 
     def with_third(self, name: str) -> "Membership":
         """Beside two voters, which keep their seats. It is left out at first. With no name, there is none."""
-        seats = (*self.seats, "")[:SEATS]
-        return Membership(tuple(each if each in self.voters else name for each in seats), name)
+        seats = tuple(each if each in self.voters else name for each in (*self.seats, "")[:SEATS])
+        return Membership(seats, name, is_new=bool(name))
 
     def note(self, tip: LogHead) -> Note:
         saved = structs.replace(self, notes=tip.notes + 1, rounds=tip.rounds)

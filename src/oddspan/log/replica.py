@@ -24,10 +24,10 @@ alike.
    rule 5 has not restored the promises that were made to it.
 9. In rule 5, the voters of a membership that is only proposed count too, as it may have been saved.
 10. Until the next membership, a `Waiver` makes one station count as having answered that it has lost data. It
-    has no vote, and a station that was left out votes in its place. The membership that says so is saved by
-    its own two voters, even if the waiver has ended since it was proposed.
-11. So a station that was left out may have saved records with one voter, unknown to the other. Once a voter
-    has lost data or is gone, every member therefore counts as a voter in rules 5 and 6.
+    has no vote, and a former voter that was left out votes in its place. The membership that says so is saved
+    by its own two voters, even if the waiver has ended since it was proposed.
+11. So a former voter may have saved records with one voter, unknown to the other. Once a voter has lost data
+    or is gone, it therefore counts as a voter in rules 5 and 6. A new member is never recalled, and does not.
 
 "In answer to" is an echo: a report repeats the last `Stamp` heard from its receiver, and a stamp changes with
 every start and every term.
@@ -226,11 +226,19 @@ class Replica:
         return self.waiver.gone if self.waiver and self.members.notes <= self.waiver.notes else None
 
     @property
+    def without_the_gone(self) -> Membership | None:
+        """The membership that ends its waiver, if that leaves two voters."""
+        if (gone := self.gone) is None or gone not in self.members.stations:
+            return None
+        members = self.members.leaving_out(gone, is_gone=True)
+        return members if members.voters <= self._voters_of(self.members) else None
+
+    @property
     def witnesses(self) -> frozenset[str]:
         """The stations that between them hold all that was ever promised or saved."""
         before, after = self.members, self._members_after(self.inherited)
         voters = before.voters | after.voters
-        return voters.union(before.stations, after.stations) if voters & self._lost else voters
+        return before.eligible | after.eligible if voters & self._lost else voters
 
     @property
     def inherited(self) -> LogProposal | None:
@@ -265,7 +273,7 @@ class Replica:
     def _voters_of(self, members: Membership) -> frozenset[str]:
         if self.waiver is None or self.gone not in members.voters:
             return members.voters
-        return (members.voters | ({self.waiver.recalled} & {*members.stations})) - {self.gone}
+        return (members.voters | ({self.waiver.recalled} & members.eligible)) - {self.gone}
 
     def _may_elect(self, *names: str) -> bool:
         return {*names} <= self._voters_of(self.members) or {*names} <= self.voters

@@ -40,8 +40,8 @@ class Seating:
         if not partners:
             return None
         wanted = self._wanted(listed)
-        if replica.gone in members.stations:
-            return members.leaving_out(replica.gone, is_gone=True)
+        if ending := replica.without_the_gone:
+            return ending
         if len(members.voters) > 2:
             for peer in sorted(members.voters - {replica.name}):
                 is_missed = self._away_s.get(peer, 0) >= self._leave_out_s and peer in upgraded
@@ -94,4 +94,6 @@ class Seating:
                 raise UserError(
                     f"{name} has lost data too, so saved rounds may be missing: see `oddspan replace-station`"
                 )
+            if name not in replica.members.eligible:
+                raise UserError(f"{name} is new, and has never voted: see `oddspan replace-station`")
         return replica.waiver_of(gone, beat.report)

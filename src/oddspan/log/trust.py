@@ -50,14 +50,17 @@ class Trust:
         return now_s - self._started_s > _MEETING_S
 
     def _choose_log(self, peer: str, beat: Heartbeat, now_s: float) -> None:
-        """A copy of the wrong one of two logs would make that look like the right one."""
+        """Taking the wrong one of two logs would make that look like the right one.
+
+        A copy may have missed a new beginning or a loss, so its log counts only if every station has none.
+        """
         self._shown[peer] = beat
+        others = {*self._replica.founders} - {self._name}
         holders = {name: each for name, each in self._shown.items() if each.identity}
-        stations = [each for name, each in holders.items() if name in self._replica.founders]
-        shown = stations or list(holders.values())  # A copy may have missed that a new log was begun.
+        empty = {name for name, each in self._shown.items() if not (each.identity or each.stalled)}
+        shown = [each for name, each in holders.items() if name in others or others <= empty]
         logs = {each.identity for each in shown if each.identity}
-        heard = self._shown.keys() >= {*self._replica.founders} - {self._name} or self.has_met(now_s)
-        if heard and len(logs) == 1:
+        if len(logs) == 1 and (others <= self._shown.keys() or self.has_met(now_s)):
             (self.identity,) = logs
             self._replica.founders = self.identity.stations
             # Or the log would pass for a new one until that peer's next beat.
