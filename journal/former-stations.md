@@ -18,7 +18,7 @@ A station keeps a former one while its log has it as a member. A peer without a 
 or every listed station is connected and the former one is not, as after `promote`. Each then waits 30 s more, in which a removed station learns that it was removed.
 Without that it would go on judging as a lone station. The 30 s were not tuned. A station [does not wait](bugs/station-relisted-as-a-copy-was-not-dialled.md) for one that is away and listed as a copy.
 
-A station also writes the addresses to `stations.json`, or its next start would make the bad file strike after all.
+Every process also writes the addresses to `stations.json`, or its next start would make the bad file strike after all.
 
 ## What went wrong on the way
 
@@ -29,5 +29,5 @@ A station also writes the addresses to `stations.json`, or its next start would 
 ## What it costs
 
 - A removed station that still runs stays connected for 30 s. Revoking its key shuts it out as before.
-- A host, feed or gateway that restarts knows only its file.
+- A host, feed or gateway that has restarted cannot tell which stations stay. It keeps a former one until that is away and all the listed ones are connected.
 - If such a peer has a wrong file, and reaches all of that file's stations but none of the true ones for 30 s, it drops the true ones until the file is mended.

@@ -17,7 +17,6 @@ import pytest
 
 from harness import wired_example
 from harness.alarm_rules import play
-from harness.known import known_issue, symptom
 from harness.processes import assert_refused, oddspan, until
 from harness.sites import edit_site, with_cells
 from harness.wired_example import (
@@ -366,7 +365,6 @@ def test_a_port_tells_of_a_stuck_gauge_at_once_and_again_in_its_turns(cluster):
     assert told == [180, 241, 361]
 
 
-@known_issue("a process without a log remembers no station over a restart")
 def test_a_gateway_that_restarts_on_a_file_of_strangers_still_dials_the_stations_that_it_knew(
     cluster, processes
 ):
@@ -393,5 +391,4 @@ def test_a_gateway_that_restarts_on_a_file_of_strangers_still_dials_the_stations
         edit(cluster, old.address, str(ports.prefer("127.0.0.1")))
     assert load_cluster(cluster).station_names == ["d", "e"]
     stations = asyncio.run(dialled())
-    with symptom():
-        assert {"a", "b"} <= {*stations}
+    assert {"a", "b"} <= {*stations}

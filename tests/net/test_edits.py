@@ -1,13 +1,14 @@
 """Whom a process talks to, as its cluster file is edited."""
 
 import asyncio
+import time
 
 import pytest
 from msgspec import structs
 
 from oddspan.net.admission import Admission
 from oddspan.net.config import Cluster, Station
-from oddspan.net.edits import LINGER_S, Contacts, MemberContacts
+from oddspan.net.edits import ADDRESSES, LINGER_S, Contacts, MemberContacts
 
 
 def station(name, at=None):
@@ -54,6 +55,15 @@ def test_a_host_keeps_a_station_through_a_short_cut():
     assert contacts.cluster.station_names == [*"abde"]
 
 
+@pytest.mark.parametrize(("up", "kept"), [("", "abde"), ("ab", "abde"), ("abde", "abde"), ("de", "de")])
+def test_a_host_that_restarts_keeps_its_former_stations_until_others_have_taken_over(tmp_path, up, kept):
+    asyncio.run(Contacts(structs.replace(file("ab"), file="cluster.toml"), tmp_path / "host")._remember())
+    contacts, started_s = Contacts(file("de"), tmp_path / "host"), time.monotonic()
+    for later_s in 1, 2 + LINGER_S:
+        contacts.take(file("de"), up, started_s + later_s)
+    assert contacts.cluster.station_names == [*kept]
+
+
 def test_a_former_station_is_not_dialled_where_its_successor_answers():
     contacts = Contacts(file("abc"))
     contacts.take(structs.replace(file("ab"), stations=(*file("ab").stations, station("d", "c"))), "abd", 0)
@@ -67,11 +77,11 @@ def test_a_gateway_hangs_up_on_a_copy_but_a_station_does_not():
 
 def test_a_station_keeps_every_member_in_its_place_over_a_restart_until_the_log_drops_it(tmp_path):
     def started(cluster):
-        return MemberContacts(cluster, tmp_path / "memory", lambda name: name in members, lambda listed: None)
+        return MemberContacts(cluster, tmp_path, lambda name: name in members, lambda listed: None)
 
     async def remember(contacts):
         following = asyncio.ensure_future(anext(contacts.follow(())))
-        while not (tmp_path / "memory").exists():
+        while not (tmp_path / ADDRESSES).exists():
             await asyncio.sleep(0.01)
         following.cancel()
 
@@ -89,7 +99,7 @@ def test_a_station_keeps_every_member_in_its_place_over_a_restart_until_the_log_
 )
 def test_a_removed_station_that_is_away_is_dialled_as_a_copy_at_once(tmp_path, members, up, stations):
     """On an empty folder it does not know that it came first, and waits to be dialled."""
-    contacts = MemberContacts(file("abc"), tmp_path / "memory", members.__contains__, lambda listed: None)
+    contacts = MemberContacts(file("abc"), tmp_path, members.__contains__, lambda listed: None)
     for now_s in 0, 1:
         contacts.take(file("bc", copies="a"), up, now_s)
     assert contacts.cluster == file(stations, copies="" if "a" in stations else "a")

@@ -10,6 +10,7 @@ from oddspan.errors import UserError
 from oddspan.feed.recall import Recalls
 from oddspan.feed.spool import FeedSpool, draw_id
 from oddspan.net.config import Cluster
+from oddspan.net.edits import Contacts
 from oddspan.net.transport import Handler
 from oddspan.net.uplink import Uplink
 from oddspan.protocol.client import PortClient
@@ -45,7 +46,10 @@ class FeedLink:
         self._archived: list[bytes] = []
         self._beat, self._delivered_s = self._report(), time.monotonic()
         handler = Handler(StationToGateway, self._receive, lambda _: self._send_beat(), self._forget)
-        self.uplink = Uplink(cluster, cluster.feed_name, site.round_slots, handler, self._send_beat)
+        contacts = Contacts(cluster, spool.path.parent)
+        self.uplink = Uplink(
+            cluster, cluster.feed_name, site.round_slots, handler, self._send_beat, contacts=contacts
+        )
 
     def _first(self) -> int:
         (first,) = self._spool.db.execute("SELECT min(serial) FROM outbox").fetchone()

@@ -24,12 +24,14 @@ log = logging.getLogger(__name__)
 READ_S: Final = 1.0
 LINGER_S: Final = 30.0
 """A former station is kept so much longer. It learns meanwhile that it was removed, or it may restart."""
+ADDRESSES: Final = "stations.json"
+"""In a process's folder: the stations that it last talked to, or a restart would make a bad file strike."""
 
 
 class Contacts:
     """Whom a process talks to. This one is for a process without a log, which can only see who answers."""
 
-    def __init__(self, cluster: Cluster) -> None:
+    def __init__(self, cluster: Cluster, folder: Path | None = None) -> None:
         self.listed = cluster
         """By the file."""
         self.cluster = cluster
@@ -37,12 +39,29 @@ class Contacts:
         self._before: Collection[str] = ()
         """The stations before the last edit."""
         self._needed_s: dict[str, float] = {}
+        self._folder = folder
+        if folder:
+            with suppress(OSError, msgspec.DecodeError):
+                known = msgspec.json.decode((folder / ADDRESSES).read_bytes(), type=tuple[Station, ...])
+                self.cluster = structs.replace(cluster, stations=known)
+            self.take(cluster, (), time.monotonic())
 
     async def follow(self, up: Collection[str]) -> AsyncIterator[None]:
         """Yields after each change. The peers in `up` are those that are connected at the time."""
+        if former := sorted({*self.cluster.station_names} - {*self.listed.station_names}):
+            log.warning(
+                "%s no longer lists %s, which may still be needed", self.listed.file, ", ".join(former)
+            )
+        await self._remember()
         async for listed in _listings(self.listed):
             if self.take(listed, up, time.monotonic()):
                 yield
+                await self._remember()
+
+    async def _remember(self) -> None:
+        if self._folder and self.listed.file and not self.listed.lockstep:
+            with suppress(OSError):
+                await asyncio.to_thread(_write, self._folder, self.cluster.stations)
 
     def take(self, listed: Cluster, up: Collection[str], now_s: float) -> bool:
         """Returns whether anything has changed."""
@@ -91,32 +110,17 @@ class Contacts:
 
 
 class MemberContacts(Contacts):
-    """For a station or a copy, which asks its log. Its `memory` keeps the addresses over a restart."""
+    """For a station or a copy, which asks its log."""
 
     def __init__(
         self,
         cluster: Cluster,
-        memory: Path,
+        folder: Path,
         is_member: Callable[[str], bool],
         objection: Callable[[Collection[str]], str | None],
     ) -> None:
-        super().__init__(cluster)
-        self._memory, self._is_member, self._objection = memory, is_member, objection
-        with suppress(OSError, msgspec.DecodeError):
-            known = msgspec.json.decode(memory.read_bytes(), type=tuple[Station, ...])
-            self.cluster = structs.replace(cluster, stations=known)
-        self.take(cluster, (), time.monotonic())
-
-    async def follow(self, up: Collection[str]) -> AsyncIterator[None]:
-        await self._remember()
-        async for _ in super().follow(up):
-            yield
-            await self._remember()
-
-    async def _remember(self) -> None:
-        if self.listed.file and not self.listed.lockstep:
-            with suppress(OSError):
-                await asyncio.to_thread(write_whole, self._memory, msgspec.json.encode(self.cluster.stations))
+        self._is_member, self._objection = is_member, objection
+        super().__init__(cluster, folder)
 
     def _needs(self, former: str, up: Collection[str]) -> bool:
         return self._is_member(former)
@@ -126,6 +130,11 @@ class MemberContacts(Contacts):
 
     def _mistake(self) -> str | None:
         return self._objection(self.listed.station_names)
+
+
+def _write(folder: Path, stations: tuple[Station, ...]) -> None:
+    folder.mkdir(parents=True, exist_ok=True)
+    write_whole(folder / ADDRESSES, msgspec.json.encode(stations))
 
 
 async def _listings(cluster: Cluster) -> AsyncIterator[Cluster]:

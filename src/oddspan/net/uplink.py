@@ -12,6 +12,7 @@ from typing import Final
 
 from oddspan.errors import DecodeError, UserError
 from oddspan.net.config import Cluster, peer_index
+from oddspan.net.edits import Contacts
 from oddspan.net.transport import Endpoint, Handler, beats_of, stretch
 from oddspan.protocol.messages import REPORT_S, GatewayToStation, StationToGateway
 from oddspan.runtime.tasks import background
@@ -37,8 +38,9 @@ class Uplink:
         handler: Handler,
         beat: Callable[[], None],
         fail: Callable[[UserError], None] = _raise,
+        contacts: Contacts | None = None,
     ) -> None:
-        self._cluster, self._name, self._site = cluster, name, site
+        self._cluster, self._name, self._site, self._contacts = cluster, name, site, contacts
         self._handler, self._beat, self._fail = handler, beat, fail
         self.running = False
         """By its last report. A start rests on a recent one, so until then it beats more often."""
@@ -80,7 +82,7 @@ class Uplink:
         except Exception as error:
             return self._opened.set_exception(error)
         self._opened.set_result(None)
-        self._endpoint.dial_stations()
+        self._endpoint.dial_stations(self._contacts)
         while not (self._closing.is_set() or self._caller.is_closed()):
             beats = beats_of(self._cluster, peer_index(self._name))
             try:

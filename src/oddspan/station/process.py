@@ -41,8 +41,6 @@ log = logging.getLogger(__name__)
 
 CACHES: Final = "derived.sqlite", "values.sqlite", "exceedances.sqlite", "archive.sqlite"
 """The files that know their log only by its digests."""
-ADDRESSES: Final = "stations.json"
-"""Those of the stations that it last talked to, in case its cluster file has lost a member."""
 SWITCH_S: Final = 0.00005
 """After each socket call, the event loop waits this long to get the interpreter back from a busy thread.
 
@@ -163,7 +161,7 @@ def _contacts(cluster: Cluster, folder: Path, node: ReplicaNode) -> MemberContac
             return None
         return f"must keep two of the voters {', '.join(sorted(members.voters))} until a new one serves"
 
-    return MemberContacts(cluster, folder / ADDRESSES, is_member, objection)
+    return MemberContacts(cluster, folder, is_member, objection)
 
 
 async def _collect_between_rounds(pair: ReplicaThread) -> None:

@@ -12,6 +12,7 @@ from msgspec import structs
 
 from oddspan.errors import DecodeError, UserError
 from oddspan.net.config import Address, Cluster, Role, host_index, host_name
+from oddspan.net.edits import Contacts
 from oddspan.net.transport import Endpoint, Handler
 from oddspan.protocol.health import Gauge, HostHealth, single_parents
 from oddspan.protocol.hostlink import Heard, HostToStation, Outage, Plays, StationToHost
@@ -44,8 +45,8 @@ class Host(ABC):
     _border: Border
     _gauge: Gauge
 
-    def __init__(self, cluster: Cluster, site: Site, index: int) -> None:
-        self._cluster, self._site, self._index = cluster, site, index
+    def __init__(self, cluster: Cluster, site: Site, index: int, folder: Path) -> None:
+        self._cluster, self._site, self._index, self._folder = cluster, site, index, folder
         self._medians = HostMedians()
         self._staging = Staging(
             cluster.protocol,
@@ -95,7 +96,7 @@ class Host(ABC):
             if self._cluster.lockstep:
                 self._endpoint.dial(self._endpoint.stations[0])
             else:
-                self._endpoint.dial_stations()
+                self._endpoint.dial_stations(Contacts(self._cluster, self._folder))
             for host in self._border.neighbours:
                 if host > self._index:
                     self._endpoint.dial(host_name(host))
@@ -214,8 +215,7 @@ class LockstepHost(Host):
     """Plays every round as fast as its peers allow, leaves its part in `folder`, and ends."""
 
     def __init__(self, cluster: Cluster, site: Site, index: int, folder: Path) -> None:
-        super().__init__(cluster, site, index)
-        self._folder = folder
+        super().__init__(cluster, site, index, folder)
         self._enter(share := Share(site, self._staging))
         world, self._border = (
             share.with_flash(share.installer.commission()),

@@ -104,11 +104,11 @@ class PacedHost(Host):
     _started_s: float
 
     def __init__(self, cluster: Cluster, site: Site, index: int, folder: Path, log: str = "") -> None:
-        super().__init__(cluster, site, index)
+        super().__init__(cluster, site, index, folder)
         self._client = PortClient[StationToHost](site, KeptRevisions(folder))
         self._client.log, self._new_log = log, ""
         self._medians.dated, self._confirmed_medians = None, ConfirmedMedians(folder)
-        self._folder, self._follower = folder, self._client.follower
+        self._follower = self._client.follower
         self._history = self._follower.history
         """The revisions that it has prepared for."""
         self._notices: list[tuple[str, StationToHost]] = []

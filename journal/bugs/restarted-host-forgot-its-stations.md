@@ -1,0 +1,13 @@
+# A host that restarted on a wrong cluster file lost the stations
+
+**Found by** a model reviewing [the rule for former stations](../former-stations.md).
+
+**How it showed.** A cluster file that lists only strangers changes nothing for a running host, feed or gateway. After a restart, that process dialled only the strangers, and no rounds were made.
+
+**Cause.** Only stations and copies wrote down whom they had talked to.
+
+**Fix.** The memory moved to `Contacts`, which every process has.
+
+**Cost.** A feed or gateway whose folder is moved to another cluster also dials its old stations, until the new ones have all been connected for 30 s.
+
+**Tests.** `test_a_gateway_that_restarts_on_a_file_of_strangers_still_dials_the_stations_that_it_knew`, and `test_a_host_that_restarts_keeps_its_former_stations_until_others_have_taken_over`.
