@@ -364,6 +364,9 @@ class FakeBackend:
     def kept_at_loss(self):
         return self.log.last_loss, self.log.kept
 
+    def is_proposed(self, note_id):
+        return False
+
     def clock_error_s(self):
         return 0
 

@@ -1,6 +1,6 @@
 # A revoked token read on at a station whose disk had failed
 
-**Found by** a model checking [the proof about cut-off stations](revoked-token-reads-at-a-cut-off-station.md).
+**Found by** a model checking [what a cut-off station can know](revoked-token-reads-at-a-cut-off-station.md).
 
 **How it showed.** One station's disk was full, or hung, and its links were sound. A token that was revoked meanwhile got 200 there, for as long as the fault lasted.
 

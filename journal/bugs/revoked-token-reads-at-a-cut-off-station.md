@@ -1,26 +1,28 @@
-# A revoked token still reads at a station that is cut off (open)
+# A revoked token read without end at a station that was cut off
 
 **Found by** a model reading the manual.
 
-**How it showed.** The token gets 401 elsewhere, and 200 there, until the station hears of the revocation. It can save nothing.
+**How it showed.** The token got 401 elsewhere, and 200 there, for as long as the cut lasted. It could save nothing.
 
-**Cause.** No message reaches that station.
-
-**No fix is possible** while two other promises hold: a revocation is saved while one station of three is away, and engineers see the alarms of the last station that is alive.
-Take a user's token that is valid at station c, and two histories:
+**Cause.** No message reaches that station. It cannot tell these two histories apart:
 
 1. Stations a and b lose power. The user is the engineer on call, and asks c for the alarms.
 2. The links from c to a and b are cut. Those two save the token's revocation. The user asks c for the alarms.
 
-In both, c has the same log and hears nothing more from a or b. Its gateways cannot tell it either, as they may be on its side of the cut. So it must give both requests
-the same answer. The first must get the alarms, so the second does too.
+So both requests get the same answer. That was first taken for a proof that no fix is possible, but it only rules out an end at once.
 
-| way out | what it gives up |
+**Fix.** A station takes users' tokens on a lease. It renews that whenever it follows a pair that saves, or all members but one have told it which tokens have ended.
+The lease lasts an hour, and a day for the alarms, the site, the status and the metrics. A file keeps it over a restart.
+
+| option | verdict |
 |---|---|
-| A lone station refuses users' tokens, at once or after a lease | Engineers lose the dashboard and the pending alarms in the outage in which they need them. In a cluster of two, that is whenever one station is away. They would all have to be given the cluster's token, which no revocation ends |
-| A lone station shows users only the alarms | The revoked token still reads those, and engineers cannot look into an alarm |
 | A revocation waits for every station | No token could be revoked while a station is down, so it could go on acting too |
+| The lease runs whenever answers are stale | It would shut users out of one of two stations, and of a station with a full disk, though neither can miss a revocation |
+| The alarms stay open for good | The revoked token would still read those without end |
+| A restart ends the lease | After a power cut, the one station that comes back would show its users nothing |
+| **An hour, and a day for the alarms** | Chosen. Neither time was tuned |
 
-The token can save nothing there, and it ends once that station hears another, [even if its disk has failed](revoked-token-read-at-a-failed-disk.md). An operator who cannot wait for that stops the station.
+**Cost.** If two of three stations are away for over an hour, users get only the alarms, and after a day nothing. The same holds at a copy whose site is lost. The cluster's own token works
+throughout, and pages go out as before. One of only two stations needs nobody, so a machine that was replaced in such a cluster must stay off.
 
-**Test.** `test_a_revoked_token_reads_nothing_at_a_station_that_is_cut_off` is expected to fail.
+**Tests.** `test_a_revoked_token_reads_nothing_at_a_station_that_has_been_cut_off_for_a_day`, and tests/web/test_tokens.py.

@@ -9,7 +9,6 @@ import pytest
 from msgspec import msgpack, structs
 from playwright.sync_api import expect
 
-from harness.known import known_issue, symptom
 from harness.processes import assert_refused, oddspan
 from harness.web.alarms import set_clock
 from harness.web.dashboard import ALARM_ROUNDS, alarms, served, small_site
@@ -306,7 +305,6 @@ def test_a_station_that_stops_while_it_waits_to_learn_of_a_token_answers_503(clu
         assert answer.result().status_code == 503
 
 
-@known_issue("a station that is cut off cannot learn of a revocation, and serves its users for ever")
 def test_a_revoked_token_reads_nothing_at_a_station_that_has_been_cut_off_for_a_day(cluster, monkeypatch):
     token = add(cluster, "Contractor", "viewer")
     cluster.backends[1].frozen = cluster.tip
@@ -314,5 +312,17 @@ def test_a_revoked_token_reads_nothing_at_a_station_that_has_been_cut_off_for_a_
     ask(cluster.urls[1], "site", token)
     set_clock(monkeypatch, service.wall_s() + 86_400)
     answer = ask(cluster.urls[1], "site", token)
-    with symptom():
-        assert not answer.is_success
+    assert not answer.is_success
+
+
+def test_after_an_hour_s_cut_users_get_only_the_alarms_until_the_station_is_back(cluster, monkeypatch):
+    token, url = add(cluster, "Engineer", "viewer"), cluster.urls[1]
+    assert ask(url, "rounds", token).is_success
+    cluster.backends[1].frozen = cluster.tip
+    cut_s = service.wall_s()
+    for minutes, rounds, alarms_ in (55, 200, 200), (65, 503, 200), (24 * 60 + 5, 503, 503):
+        set_clock(monkeypatch, cut_s + 60 * minutes)
+        assert [ask(url, path, token).status_code for path in ("rounds/0", "alarms")] == [rounds, alarms_]
+    assert ask(url, "rounds/0", TOKEN).is_success
+    cluster.backends[1].frozen = None
+    assert ask(url, "rounds/0", token).is_success

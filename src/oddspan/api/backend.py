@@ -157,6 +157,9 @@ class Backend(Protocol):
     def revocations(self) -> Revocations:
         """The station passes on its `own`, and adds to what is `heard`."""
 
+    def is_proposed(self, note_id: str) -> bool:
+        """Whether this station holds such a note, and cannot tell yet if it is saved."""
+
     def clock_error_s(self) -> float:
         """How far ahead this machine's clock is, if the others have outvoted it. For any thread."""
 

@@ -16,11 +16,14 @@ def mark_of(change: int, secret_digest: bytes) -> TokenMark:
 class Revocations:
     """Use it from the event loop's thread only."""
 
-    changes: int = 0
+    changes: int | None = None
+    """None while this station cannot tell who its users are."""
     own: tuple[TokenMark, ...] = ()
     """The tokens that have ended in this station's list of users, which has had so many `changes`."""
     heard: set[TokenMark] = field(default_factory=set)
+    told_by: set[str] = field(default_factory=set)
+    """The stations that have lately said which tokens have ended."""
 
     def news_for(self, changes: int | None) -> tuple[TokenMark, ...]:
         """For a station whose list has had so many."""
-        return self.own if changes is not None and changes < self.changes else ()
+        return self.own if changes is not None and changes < (self.changes or 0) else ()

@@ -170,7 +170,7 @@ class Users:
             known, revocations = await self.last_known(), self._backend.revocations
             ended = (each for each in known.accounts if each.user.revoked or each.user.lapsed)
             revocations.own = tuple(mark_of(each.change, each.secret_digest) for each in ended)
-            revocations.changes = known.changes
+            revocations.changes = None if self._last_loss is None else known.changes
             await asyncio.sleep(TELL_S)
 
     async def change(

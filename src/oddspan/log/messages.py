@@ -171,7 +171,7 @@ class ClockSample(Struct, frozen=True, array_like=True, tag="clock"):
     wall_s: float | None = None
     """None in a request."""
     users: Count | None = None
-    """In a request, how many changes of users the asker knows."""
+    """How many changes of users the sender knows. An answer has that only if its `ended` is complete."""
     ended: tuple[TokenMark, ...] = ()
     """From a station that knows more, the tokens that have ended. No disk can hold this message up."""
 

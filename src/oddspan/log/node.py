@@ -39,7 +39,7 @@ from oddspan.log.poll import Polls
 from oddspan.log.queue import Queue
 from oddspan.log.reader import Span
 from oddspan.log.receipts import Receipts
-from oddspan.log.record import ANOTHER_SITE, Identity, LogHead
+from oddspan.log.record import ANOTHER_SITE, Identity, LogHead, Note
 from oddspan.log.repair import Repair
 from oddspan.log.replica import Replica, ReplicaReport, Role, State
 from oddspan.log.revisions import revision_id
@@ -189,6 +189,11 @@ class ReplicaNode:
         It raises Barred if the note with the id `bar` is saved first.
         """
         return self._notes.submit(note_id, body, bar)
+
+    def is_proposed(self, note_id: str) -> bool:
+        """For any thread."""
+        records = proposal.records if (proposal := self._replica.state.proposal) else ()
+        return any(isinstance(each, Note) and each.id == note_id for each in records)
 
     def most_saved(self) -> Future[int]:
         """No more rounds than this were saved anywhere before the call.

@@ -284,6 +284,9 @@ class StationBackend:
     def revocations(self) -> Revocations:
         return self._clocks.revocations
 
+    def is_proposed(self, note_id: str) -> bool:
+        return self._replica_node.is_proposed(note_id)
+
     def clock_error_s(self) -> float:
         return self._clocks.error_s()
 

@@ -36,14 +36,18 @@ class PeerClocks:
             await asyncio.sleep(ASK_S)
 
     def ask(self, peer: str) -> None:
-        self._send(peer, ClockSample(time.monotonic(), users=self.revocations.changes))
+        self._send(peer, ClockSample(time.monotonic(), users=self.revocations.changes or 0))
 
     def receive(self, peer: str, sample: ClockSample) -> None:
         self.revocations.heard.update(sample.ended)
         if sample.wall_s is None:
+            users = None if sample.users is None else self.revocations.changes
             ended = self.revocations.news_for(sample.users)
-            self._send(peer, ClockSample(sample.asked_s, time.time() - self.shown_error_s(), ended=ended))
-        elif peer in self._peers and time.monotonic() - sample.asked_s < ASK_S:
+            self._send(peer, ClockSample(sample.asked_s, time.time() - self.shown_error_s(), users, ended))
+            return
+        if sample.users is not None:
+            self.revocations.told_by.add(peer)
+        if peer in self._peers and time.monotonic() - sample.asked_s < ASK_S:
             self._answers[peer] = sample.asked_s, sample.wall_s
 
     def error_s(self) -> float:

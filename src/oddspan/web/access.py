@@ -60,7 +60,10 @@ async def admit(station: WebService, request: Request) -> Admitted:
     if (change or 0) > known.changes:
         await station.catch_up()
         known = await station.users.current()
-    return _judged(station, token, needed, known)
+    found = _judged(station, token, needed, known)
+    if found.caller.name is not None and not station.options.is_local:
+        station.lease.require(path)
+    return found
 
 
 async def confirm(station: WebService) -> Admitted:
@@ -75,12 +78,13 @@ def confirmed_by(station: WebService, known: Accounts) -> Admitted:
     return _judged(station, admitted.get().token, admitted.get().needed, known)
 
 
-async def is_still_admitted(station: WebService) -> bool:
+async def is_still_admitted(station: WebService, path: str) -> bool:
     """For an answer that goes on for ever."""
     caller, token, *_ = admitted.get()
     if caller.name is None:
         return station.options.is_local or _is_shared(station, token)
-    return station.users.holder(await station.users.last_known(), token) is not None
+    is_held = station.users.holder(await station.users.last_known(), token) is not None
+    return is_held and (station.options.is_local or station.lease.covers(path))
 
 
 def _is_shared(station: WebService, token: str) -> bool:

@@ -227,7 +227,7 @@ async def stream(
     async def while_admitted() -> AsyncIterator[bytes]:
         async with aclosing(feed.events(first)) as events:
             async for event in events:
-                if not await is_still_admitted(station):
+                if not await is_still_admitted(station, request.scope["path"]):
                     return
                 yield event
 

@@ -38,6 +38,7 @@ from oddspan.web.exceedances import StationExceedances
 from oddspan.web.previews import Previews
 from oddspan.web.rendered import RenderedRounds
 from oddspan.web.sensor_values import SensorValues
+from oddspan.web.tokens import TokenLease
 from oddspan.web.turns import out_of_turn
 from oddspan.web.uncompared import UncomparedSensors
 
@@ -88,6 +89,7 @@ class WebService:
         self.archive = StationArchive(backend, self.watch, options.folder)
         self.uncompared = UncomparedSensors(backend, self.watch)
         self.users = Users(backend, self.watch)
+        self.lease = TokenLease(backend, self.users, options.folder, lambda: wall_s())
         self.charts = ChartCache()
         self.previews = Previews()
         self.revisions = RevisionViews(self.views, backend.rounds)
@@ -114,6 +116,7 @@ class WebService:
             self.archive.run(may_begin, indexer.ask, self.alerting.times),
             self._learn_periods(may_begin),
             self.users.tell_others(),
+            self.lease.run(),
             self.uncompared.run(),
         )
 
