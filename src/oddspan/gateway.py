@@ -18,7 +18,6 @@ from oddspan.detect.summary import encode_summary, summarize
 from oddspan.errors import UserError
 from oddspan.medians.wired import GatewayMedians, TakenRound
 from oddspan.net.config import load_cluster
-from oddspan.net.edits import Contacts
 from oddspan.net.transport import Handler, stretch
 from oddspan.net.uplink import Uplink
 from oddspan.protocol.client import PortClient
@@ -100,15 +99,9 @@ class Port:
     async def __aenter__(self) -> Self:
         handler = Handler(StationToGateway, self._receive, lambda _: self._repeat(), self._forget)
         name = self._cluster.peer_names[self.row]
-        contacts = Contacts(self._cluster, self._cluster.folder(name))
+        folder, slots = self._cluster.folder(name), self.site.round_slots
         self._uplink = Uplink(
-            self._cluster,
-            name,
-            self.site.round_slots,
-            handler,
-            lambda: self._report([]),
-            self._fail,
-            contacts,
+            self._cluster, name, folder, slots, handler, lambda: self._report([]), self._fail
         )
         await self._uplink.open()
         return self

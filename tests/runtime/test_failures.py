@@ -100,7 +100,7 @@ def test_a_failure_on_the_thread_of_a_gateways_connections_ends_its_process(monk
     def beat():
         assert part != "beat", part
 
-    endpoint = SimpleNamespace(dial_stations=lambda: background(dial()), close=lambda: asyncio.sleep(0))
+    endpoint = SimpleNamespace(dial_stations=lambda _: background(dial()), close=lambda: asyncio.sleep(0))
     endpoint.is_second = lambda: False
     monkeypatch.setattr(uplink, "Endpoint", lambda *_: endpoint)
     for name in "beats_of", "stretch", "peer_index":
@@ -108,7 +108,7 @@ def test_a_failure_on_the_thread_of_a_gateways_connections_ends_its_process(monk
 
     async def main():
         link = uplink.Uplink(
-            SimpleNamespace(station_names="a"), "gateway-0", None, Handler(bytes, print), beat
+            SimpleNamespace(station_names="a"), "gateway-0", None, None, Handler(bytes, print), beat
         )
         await link.open()
         await asyncio.sleep(30)

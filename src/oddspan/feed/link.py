@@ -10,7 +10,6 @@ from oddspan.errors import UserError
 from oddspan.feed.recall import Recalls
 from oddspan.feed.spool import FeedSpool, draw_id
 from oddspan.net.config import Cluster
-from oddspan.net.edits import Contacts
 from oddspan.net.transport import Handler
 from oddspan.net.uplink import Uplink
 from oddspan.protocol.client import PortClient
@@ -46,10 +45,8 @@ class FeedLink:
         self._archived: list[bytes] = []
         self._beat, self._delivered_s = self._report(), time.monotonic()
         handler = Handler(StationToGateway, self._receive, lambda _: self._send_beat(), self._forget)
-        contacts = Contacts(cluster, spool.path.parent)
-        self.uplink = Uplink(
-            cluster, cluster.feed_name, site.round_slots, handler, self._send_beat, contacts=contacts
-        )
+        folder = spool.path.parent
+        self.uplink = Uplink(cluster, cluster.feed_name, folder, site.round_slots, handler, self._send_beat)
 
     def _first(self) -> int:
         (first,) = self._spool.db.execute("SELECT min(serial) FROM outbox").fetchone()

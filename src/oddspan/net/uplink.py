@@ -8,6 +8,7 @@ import threading
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from contextlib import suppress
+from pathlib import Path
 from typing import Final
 
 from oddspan.errors import DecodeError, UserError
@@ -34,13 +35,13 @@ class Uplink:
         self,
         cluster: Cluster,
         name: str,
+        folder: Path | None,
         site: object,
         handler: Handler,
         beat: Callable[[], None],
         fail: Callable[[UserError], None] = _raise,
-        contacts: Contacts | None = None,
     ) -> None:
-        self._cluster, self._name, self._site, self._contacts = cluster, name, site, contacts
+        self._cluster, self._name, self._site, self._contacts = cluster, name, site, Contacts(cluster, folder)
         self._handler, self._beat, self._fail = handler, beat, fail
         self.running = False
         """By its last report. A start rests on a recent one, so until then it beats more often."""
