@@ -44,7 +44,7 @@ class Weathered:
     def play(self, folder):
         """Yields each round's events."""
         self.steps, self.panel = np.rint((self.sound + self.damage) / STEP), Panel()
-        self.log, threshold, lists = self._log(folder), self.thresholds[0], deque([(), ()])
+        self.log, threshold, lists = self.log_in(folder), self.thresholds[0], deque([(), ()])
         self.revisions = []
         for number, row in enumerate(self.steps):
             if (new := self.thresholds.get(number, threshold)) != threshold:
@@ -63,7 +63,7 @@ class Weathered:
                 is_sent = not number % WATCH_ROUNDS
                 lists.append(wanted(site, self.panel.tracker, ()).sensors if is_sent else lists[-1])
 
-    def _log(self, folder):
+    def log_in(self, folder):
         query = {"unit": "microstrain", "resolution": STEP, "k": K, "threshold": self.thresholds[0]}
         links = [(sensor, self.count) for sensor in range(self.count)]
         write_site(folder, self.sound[:1], links, channels={"hangers": query})

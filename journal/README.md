@@ -121,6 +121,7 @@ the code of its own time, and [the manual](../README.md#manual) describes today'
 
 - [Alarms: derived from the log, and kept for ranges of sensors](alarms.md)
 - [One rule for an outlier's pages](marks-and-deadbands.md)
+- [Naming the readings that failed members hide](failed-crowds.md)
 - [Only a person ends an outlier's alarm](latched-alarms.md)
 - [Whether a value is back](value-is-back.md)
 - [One count for rounds and late verdicts](late-alarms.md)

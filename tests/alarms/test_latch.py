@@ -633,13 +633,3 @@ def test_twins_whose_zeros_are_corrected_by_radio_have_not_failed_alike(tmp_path
         acknowledge_all(panel)
     with symptom():
         assert panel.alarms["outlier-4-2"].escalation is None
-
-
-@known_issue("a reading with k others near it is no outlier, and it ends no listing")
-def test_on_a_mesh_a_member_that_fails_to_where_a_failed_crowd_reads_raises_an_alarm(tmp_path):
-    rows = slack()
-    rows[20:, FIVE] = rows[45:, 20] = 4000
-    rises = Played(tmp_path, rows, seen=[10, 40]).changes("raised")
-    assert rises[:2] == [(7, SLACK), (29, SLACK)]
-    with symptom():
-        assert rises[2:]

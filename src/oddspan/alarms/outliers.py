@@ -9,7 +9,7 @@
 4. In a channel that awaits a revision's letters, an uncertain listing counts as a missing reading.
 """
 
-from collections.abc import Container, Iterable
+from collections.abc import Container, Iterable, Iterator
 from functools import cache, partial
 from itertools import takewhile
 from typing import Final, NamedTuple
@@ -51,7 +51,7 @@ from oddspan.alarms.samples import (
 from oddspan.alarms.stretches import common, is_among, union, without
 from oddspan.alarms.tracks import Delays
 from oddspan.log.decision import PEAKS, Decision, Ranges, members, ranges
-from oddspan.log.values import values_of
+from oddspan.log.values import values_of, whole_spans
 from oddspan.settings.schema import Channel
 from oddspan.site.model import Site, ranges_of
 
@@ -97,7 +97,7 @@ class OutlierEvidence(NamedTuple):
     """What one verdict tells these rules."""
 
     decision: Decision
-    """Behind a feed, with the lists of `peers.py`."""
+    """With the lists of `peers.py`."""
     among_failed: set[int]
     crowds: dict[int, peers.SmallCrowds]
     values: Table
@@ -124,7 +124,9 @@ class OutlierAlarms(Struct, omit_defaults=True):
     ) -> OutlierEvidence:
         """Call this before `take`. `round` is the last. A `late` verdict comes with what has gone before."""
         values = table_of(decision, site, instant, round, decision.time_ms if late or decision.fed else None)
-        if not peers.has_every_value(decision, values.shape[1], site):
+        is_whole = peers.has_every_value(decision, values.shape[1], site)
+        spans = [] if is_whole else whole_spans(decision)
+        if not (is_whole or spans or (late and self.hindsight.off)):
             return OutlierEvidence(decision, set(), {}, values, False, {}, latest)
         if late:
             known = self._failures(
@@ -133,9 +135,12 @@ class OutlierAlarms(Struct, omit_defaults=True):
             failed = _failed_at(instant, known, site)
         else:
             known, failed = {}, [sensor for sensor in self.cases if self._has_failed(sensor, site)]
-        compared = peers.compared(decision, values, self.last.table, instant, failed, site, latest)
-        self.last.put(values)
-        return OutlierEvidence(*compared, values, True, known, latest)
+        if is_whole:
+            compared = peers.compared(decision, values, self.last.table, instant, failed, site, latest)
+            self.last.put(values)
+        else:
+            compared = peers.compared_within(decision, values, spans, failed, site)
+        return OutlierEvidence(*compared, values, is_whole, known, latest)
 
     def take(
         self,
@@ -253,6 +258,17 @@ class OutlierAlarms(Struct, omit_defaults=True):
         site = under(latest, self.cases[sensor].latest.revision)
         return self.moves.evidence(sensor, self.courses.of[sensor], site, latest)
 
+    def far_apart(self, site: Site) -> Iterator[tuple[int, int]]:
+        """The failed sensors that have a recent serious listing, each with its value in today's steps."""
+        for sensor in sorted(self.cases):
+            if is_among(sensor, site.measuring) and self._has_failed(sensor, site):
+                course, channel = self.courses.of[sensor], _channel(sensor, site)
+                recent = reversed(course.listings[-site.alarms.off_rounds :])
+                if own := next((each for each in recent if is_serious(each, course, channel)), None):
+                    then = course.terms[own.revision]
+                    now = course.terms.get(site.revision) or outlier_terms(sensor, site)
+                    yield sensor, round((then.level(own.value) - now.zero) / now.resolution)
+
     def rearm(self, alarm: AlarmId) -> None:
         """Its next listings are a new spell."""
         (course := self.courses.of[alarm.sensor]).end()
@@ -360,10 +376,12 @@ class OutlierAlarms(Struct, omit_defaults=True):
         """
         found: dict[int, Ranges] = {sensor: [] for sensor in sensors}
         failures = [each for each in self.hindsight.reset if each.sensor in found]
-        for sensor, (_, latest) in samples_in(
-            self.last.table, sorted(found.keys() & self.cases.keys())
-        ).items():
-            course = self.courses.of[sensor]
+        last = samples_in(self.last.table, alarmed := sorted(found.keys() & self.cases.keys()))
+        for sensor in (each for each in alarmed if each < site.sensors):
+            course, latest = (
+                self.courses.of[sensor],
+                last[sensor][1] if sensor in last else self.cases[sensor].latest,
+            )
             own = [*failures_of(sensor, course, site.alarms.off_rounds, _channel(sensor, site), chronology)]
             failures += own
             if own and own[-1].first == course.began and course.stands_at(latest.value, latest.revision):

@@ -7,6 +7,9 @@ A verdict's certainty leaves out the slow sensors that are at rest, so it does n
 
 Failed members must not hide one another. So sensors in a serious spell are no peers, unless they are over a
 quarter of the channel. So many are more likely a wrong threshold. `failures.py` says which they are.
+
+Any other verdict has every value only around the readings that failed members may hide, as `detect/crowds.py`
+explains. Those are asked the same query.
 """
 
 from collections.abc import Iterator
@@ -18,10 +21,12 @@ from msgspec import Struct, structs
 from numpy.typing import NDArray
 
 from oddspan.alarms.samples import INSTANT, SENSOR, VALUE, Table, steps_under
+from oddspan.detect import spans
+from oddspan.detect.crowds import WholeSpan, company
 from oddspan.detect.exact import StepOutlier
 from oddspan.log.decision import PEAKS, ChannelVerdict, Decision, members
 from oddspan.site.due import slow_stretches
-from oddspan.site.model import Site
+from oddspan.site.model import Site, within
 
 _MOST_FAILED: Final = 1 / 4
 
@@ -103,8 +108,35 @@ def compared(
         proved = {each.sensor: each for each in channels[index].threshold if each.certain and not any_rests}
         channels[index] = ChannelVerdict(False, [*(listed | proved).values()], [], channels[index].beyond)
         if doubtful := [sensor for sensor in listed if sensor not in proved]:
-            company = _company(steps[doubtful], np.sort(values), d) - 1
-            among_failed.update(np.array(doubtful)[company >= k].tolist())
+            among_failed.update(np.array(doubtful)[company(steps[doubtful], np.sort(values), d) > k].tolist())
+    return Compared(structs.replace(decision, channels=channels), among_failed, crowds)
+
+
+def compared_within(
+    decision: Decision, own: Table, whole: list[WholeSpan], failed: list[int], site: Site
+) -> Compared:
+    """For a verdict that has saved every value only in these spans.
+
+    At worst k peers lie just outside each. So it lists no reading wrongly, but a distance may be too short.
+    """
+    channels, among_failed, crowds = [*decision.channels], set[int](), {}
+    for index in {int(site.channel_of[each.sensor]) for each in whole}:
+        edges = spans.of(each[1:] for each in whole if site.channel_of[each.sensor] == index)
+        is_inside = (site.channel_of[own[SENSOR]] == index) & spans.touches(edges, own[VALUE], own[VALUE])
+        sensors, values = own[[SENSOR, VALUE]][:, is_inside]
+        listed = channels[index].threshold
+        inside = [sensors, values, ~np.isin(sensors, [each.sensor for each in listed])]
+        beyond = (edges + np.array([-1, 1])).repeat(site.channels[index].k)
+        table = np.hstack([inside, [np.full_like(beyond, -1), beyond, np.zeros_like(beyond)]])
+        lacking, blank = (
+            int(within(np.array(each, np.int64).ravel(), _members(site)[index]).sum())
+            for each in (decision.unreached, decision.no_reading)
+        )
+        known = len(_members(site)[index]) - lacking - blank
+        crowds[index] = SmallCrowds(table.astype("<i8").tobytes(), known, lacking)
+        apart = [*apart_in({index: crowds[index]}, failed, site)]
+        channels[index] = channels[index]._replace(threshold=[*listed, *apart])
+        among_failed.update(each.sensor for each in apart)
     return Compared(structs.replace(decision, channels=channels), among_failed, crowds)
 
 
@@ -126,7 +158,7 @@ def _apart(own: ChannelReadings, is_peer: NDArray[np.bool_], k: int, d: int) -> 
     if len(peers) <= k:
         return []
     suspects = np.flatnonzero(own.is_asked & (~is_peer | _is_sparse(values, peers, k, d)))
-    near = _company(values[suspects], peers, d) - is_peer[suspects]
+    near = company(values[suspects], peers, d) - is_peer[suspects]
     apart, is_certain = suspects[near < k], near[near < k] + own.lacking < k
     columns = own.sensors[apart], values[apart], _distances(values[apart], peers, k + is_peer[apart])
     rows = zip(*np.array(columns, np.int64).tolist(), is_certain.tolist(), strict=True)
@@ -153,11 +185,6 @@ def _is_sparse(values: Steps, peers: Steps, k: int, d: int) -> NDArray[np.bool_]
     is_tight, ends = peers[k:] - peers[:-k] < d, np.zeros(k, bool)
     sparse = np.append(peers[~(np.append(is_tight, ends) | np.append(ends, is_tight))], np.inf)
     return np.asarray(sparse.take(np.searchsorted(sparse, values), mode="clip") == values)
-
-
-def _company(values: Steps, peers: Steps, d: int) -> NDArray[np.intp]:
-    """How many of the sorted peers lie within d of each value."""
-    return np.searchsorted(peers, values + d) - np.searchsorted(peers, values - d, "right")
 
 
 def _distances(values: Steps, peers: Steps, ranks: NDArray[np.intp]) -> Steps:

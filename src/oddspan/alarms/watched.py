@@ -58,7 +58,9 @@ def wanted(site: Site, tracker: Tracker, pins: Iterable[int]) -> Wanted:
     needed = first(pinned, [*witnesses, *overdue][:turn], worst, around(worst), overdue, unlisted)
     sensors = first(needed, around(pinned), alarmed, tracker.limits.crowded_out(), around(alarmed))
     pressing = {*pinned, *overdue, *worst, *around(worst), *around(pinned)}.intersection(sensors)
-    return Wanted(sensors, frozenset(pressing), frozenset(pinned))
+    return Wanted(
+        sensors, frozenset(pressing), frozenset(pinned), failed=(*tracker.outliers.far_apart(site),)
+    )
 
 
 def witnesses_for(site: Site, tracker: Tracker) -> list[int]:

@@ -37,6 +37,8 @@ class Wanted(NamedTuple):
     pinned: frozenset[int] = frozenset()
     outdated: bool = False
     """It is from a log that had not caught up, which may lack pins and alarms."""
+    failed: tuple[tuple[int, int], ...] = ()
+    """The failed members that may hide others, each with the value at which it last lay far apart."""
 
 
 class LateVerdict(NamedTuple):

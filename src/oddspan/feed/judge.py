@@ -7,6 +7,7 @@ import numpy as np
 from msgspec import structs
 from numpy.typing import NDArray
 
+from oddspan.detect.crowds import HiddenReadings, WholeSpan, hidden_among
 from oddspan.detect.distances import distance_table
 from oddspan.detect.exact import StepOutlier, StepVerdict, ranked
 from oddspan.detect.limits import StepBreach, breach_of, excess_of
@@ -27,6 +28,8 @@ class CentralJudge:
         self._site, self._in_use = site, site.measures(sensors)
         self._order = sensors if site.order is None else site.order
         self._members = [sensors[self._in_use & (site.channel_of == n)] for n in range(len(site.channels))]
+        self._apart: list[int] = []
+        """The last verdict's outliers and hidden sensors. In a backlog, the watched ones lag far behind."""
 
     def distances(self, steps: Floats) -> Floats:
         """Of many rounds at once."""
@@ -44,7 +47,10 @@ class CentralJudge:
         unreached: NDArray[np.bool_] | None = None,
         explained: bool = True,
     ) -> Decision:
-        """It keeps the values of the `watched` sensors, or with None of all."""
+        """It keeps the values of the `watched` sensors, or with None of all.
+
+        Any of them may have failed, so it also keeps the readings that they may hide.
+        """
         site, covered = self._site, ~np.isnan(steps)
         unreached = np.zeros_like(covered) if unreached is None else unreached
         verdicts = [
@@ -53,7 +59,12 @@ class CentralJudge:
         ]
         kept = np.full(site.sensors, watched is None)
         kept[[sensor for sensor in watched or () if sensor < site.sensors]] = True
+        hidden = [] if watched is None else self._hidden(steps, [*watched, *self._apart])
+        kept[[sensor for each in hidden for sensor in each.around]] = True
         kept[[entry.sensor for verdict in verdicts for entry in (*verdict.threshold, *verdict.top)]] = False
+        kept[unlisted := [sensor for each in hidden for sensor in each.sensors]] = True
+        self._apart = [*unlisted, *(entry.sensor for verdict in verdicts for entry in verdict.threshold)]
+        whole = [span for each in hidden for span in each.whole]
         blank, is_partial = self._in_use & ~covered & ~unreached, unreached.any()
         return Decision(
             number,
@@ -66,7 +77,7 @@ class CentralJudge:
             verdicts,
             Explanation([_bands(steps[each]) for each in self._members if explained]),
             revision=site.revision,
-            values=_encoded(np.flatnonzero(kept & covered), steps, distance),
+            values=_encoded(np.flatnonzero(kept & covered), steps, distance, whole),
         )
 
     def peaks(self, steps: Floats) -> Decision:
@@ -81,6 +92,14 @@ class CentralJudge:
         count, values = int(np.count_nonzero(covered)), _encoded(np.flatnonzero(covered), steps, nothing)
         decision = Decision(0, status, PEAKS, 0, count, unreached, [], verdicts, values=values)
         return structs.replace(decision, revision=self._site.revision, rivals=ranges_of(covered))
+
+    def _hidden(self, steps: Floats, failed: list[int]) -> list[HiddenReadings]:
+        found = []
+        for channel, members in zip(self._site.channels, self._members, strict=True):
+            if failed and (d := channel.threshold_steps):
+                own = members[~np.isnan(steps[members])]
+                found.append(hidden_among(own, steps[own].astype(np.int64), failed, channel.k, d))
+        return found
 
     def _breaches(
         self, channel: Channel, sensors: NDArray[np.int64], steps: Floats
@@ -113,9 +132,12 @@ class CentralJudge:
         return StepVerdict(False, threshold, top, beyond)
 
 
-def _encoded(sensors: NDArray[np.int64], steps: Floats, distance: Floats) -> bytes:
+def _encoded(
+    sensors: NDArray[np.int64], steps: Floats, distance: Floats, whole: Sequence[WholeSpan] = ()
+) -> bytes:
     columns = np.array([sensors, steps[sensors], np.fmax(distance[sensors], -1)]).astype(np.int64)
-    return encode_columns(*columns.tolist())
+    numbers, values, distances = columns.tolist()
+    return encode_columns(numbers, values, distances, whole)
 
 
 def _bands(steps: Floats) -> list[Band]:

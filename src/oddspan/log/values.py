@@ -1,12 +1,13 @@
 """The exact readings that a round keeps beside its lists, for trends."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from oddspan.detect.bits import Reader, Writer
+from oddspan.detect.crowds import WholeSpan
 from oddspan.log.decision import Decision
 
 ValueTable = NDArray[np.int64]
@@ -22,14 +23,17 @@ class Value(NamedTuple):
     """None if the round's counts only bound it."""
 
 
-def encode_values(values: Iterable[Value]) -> bytes:
+def encode_values(values: Iterable[Value], whole: Sequence[WholeSpan] = ()) -> bytes:
     """For `Decision.values`. No sensor may come twice."""
     ordered = sorted(values)
     distances = [-1 if each.distance is None else each.distance for each in ordered]
-    return encode_columns([each.sensor for each in ordered], [each.value for each in ordered], distances)
+    sensors, steps = [each.sensor for each in ordered], [each.value for each in ordered]
+    return encode_columns(sensors, steps, distances, whole)
 
 
-def encode_columns(sensors: list[int], values: list[int], distances: list[int]) -> bytes:
+def encode_columns(
+    sensors: list[int], values: list[int], distances: list[int], whole: Sequence[WholeSpan] = ()
+) -> bytes:
     """The same, by rising sensor. A distance that is not known is -1."""
     if not sensors:
         return b""
@@ -38,7 +42,24 @@ def encode_columns(sensors: list[int], values: list[int], distances: list[int]) 
     out.signed(lowest, 10)
     out.rice([value - lowest for value in values])
     out.rice([distance + 1 for distance in distances])
+    for sensor, low, high in whole:  # 0.5.0 stops reading before these.
+        out.number(sensor, 8)
+        out.signed(low, 10)
+        out.number(high - low, 10)
     return out.to_bytes()
+
+
+def whole_spans(decision: Decision) -> list[WholeSpan]:
+    if not decision.values:
+        return []
+    source, found = Reader(decision.values), []
+    count, _ = len(source.rising()), source.signed(10)
+    for _ in range(2):
+        source.rice_array(count)
+    while source.bits_left() >= 8:
+        sensor, low = source.number(8), source.signed(10)
+        found.append(WholeSpan(sensor, low, low + source.number(10)))
+    return found
 
 
 def sensors_with_values(decision: Decision) -> set[int]:

@@ -23,6 +23,7 @@ from typing import Any, Final
 from msgspec import structs
 from numpy.typing import NDArray
 
+from oddspan.detect.crowds import hidden_in, thinned
 from oddspan.detect.method import CLASSIC, DETECTOR
 from oddspan.detect.query import ChannelQuery, Query
 from oddspan.log.decision import UNSEEN, Decision, refused
@@ -438,7 +439,10 @@ class Conductor:
         elif evaluation:
             unfinished = "the round ended with readings still in doubt"
             wanted = self.watcher.told.sensors if self.watcher and self.watcher.told else ()
-            decision = evaluation.decision(this.number, slot, unfinished, self._capacity_uc, wanted)
+            hidden = [
+                hidden_in(each, self.watcher.failed if self.watcher else ()) for each in evaluation.scenes
+            ]
+            decision = evaluation.decision(this.number, slot, unfinished, self._capacity_uc, wanted, hidden)
             if self._strategy is CLASSIC:  # It watches nobody, so no alarm may wait for a value.
                 decision = structs.replace(decision, values=b"")
             self._full_rolls = evaluation.beyond.large_groups
@@ -446,7 +450,8 @@ class Conductor:
                 overdue = (
                     not (self._lockstep or passed) and self._now >= start + REFUSAL_CALL * self._round_slots
                 )
-                self._planner.observe(evaluation.scenes, self._slow(evaluation), overdue)
+                scenes = [*map(thinned, evaluation.scenes, (each.sensors for each in hidden))]
+                self._planner.observe(scenes, self._slow(evaluation), overdue)
                 if self.watcher:
                     self.watcher.review(decision, evaluation.scenes, self._planner.plan)
         else:
@@ -542,7 +547,7 @@ class Conductor:
         this, able = self._round, audience.able
         evaluation = this.evaluator.evaluate(this.queries, reports)
         if not evaluation or evaluation.decided:
-            return self._fetch_values(evaluation, audience) if evaluation else set()
+            return self._fetch_values(evaluation, reports, audience) if evaluation else set()
         if (owing := evaluation.owing & able) and len(owing) * SLOW_PART > len(evaluation.answers):
             return owing
         # No new query can settle what lies near their readings, so it is planned without them.
@@ -561,8 +566,10 @@ class Conductor:
         this.queries = [*this.queries, query]
         return owing | able & ({g for g in {*evaluation.answers, *owing} if reports[g].owes(query)} or able)
 
-    def _fetch_values(self, evaluation: Evaluation, audience: Audience) -> set[int]:
-        """The gateways that have a watched value which no query asked for.
+    def _fetch_values(
+        self, evaluation: Evaluation, reports: dict[int, ParsedAnswer], audience: Audience
+    ) -> set[int]:
+        """The gateways that have a watched value, or a name near a failed member, which no query asked for.
 
         A pass can lose readings and so reopen the verdict. The present one then stands.
         """
@@ -571,14 +578,17 @@ class Conductor:
             return set()
         absent = [*coverage.unreached, *coverage.no_reading]
         lacking = self.watcher.lacking(evaluation.scenes, absent, self._inherit)
-        homes = set(self._roster.home[lacking].tolist())
+        homes, naming = set(self._roster.home[lacking].tolist()), self.watcher.naming(evaluation.scenes)
+        names = naming.encode() if any(lane.zones for lane in naming.lanes) else None
         holders = {
             gateway
             for gateway, answer in evaluation.answers.items()
-            if gateway in homes or any(each in answer.guests for each in lacking)
+            if gateway in homes
+            or any(each in answer.guests for each in lacking)
+            or (names and reports[gateway].owes(names))
         } & audience.able
         if holders:
-            this.queries = [*this.queries, self.watcher.query_for(lacking).encode()]
+            this.queries = [*this.queries, self.watcher.query_for(lacking, naming).encode()]
             this.unfetched = evaluation
         return holders
 

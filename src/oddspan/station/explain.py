@@ -6,6 +6,7 @@ from typing import Final, get_args
 import numpy as np
 
 from oddspan.detect.bounds import ChannelBounds
+from oddspan.detect.crowds import HiddenReadings
 from oddspan.detect.histogram import ChannelHistogram
 from oddspan.log.decision import Band, Fate
 from oddspan.log.values import Value
@@ -46,19 +47,21 @@ def bands(histogram: ChannelHistogram, channels: int) -> list[Band]:
     return [Band(*row) for row in zip(*(column.tolist() for column in columns), strict=True)]
 
 
-def kept_values(findings: Sequence[ChannelBounds], wanted: Sequence[int]) -> list[Value]:
-    """The watched readings, and the furthest out of those that came by name. None is in a verdict's lists.
+def kept_values(
+    findings: Sequence[ChannelBounds], wanted: Sequence[int], hidden: Sequence[HiddenReadings]
+) -> list[Value]:
+    """The watched readings, those around hidden ones, and the furthest out of those that came by name.
 
     The `wanted` count as watched, as the mesh may not have heard of them yet.
     """
     kept: dict[int, Value] = {}
-    for finding in findings:
+    for finding, own in zip(findings, hidden, strict=True):
         histogram, verdict = finding.histogram, finding.verdict
         readings = histogram.named | histogram.watched
-        for entry in *verdict.threshold, *verdict.top:
-            readings.pop(entry.sensor, None)
+        for sensor in {each.sensor for each in (*verdict.threshold, *verdict.top)}.difference(own.sensors):
+            readings.pop(sensor, None)
         values = list(map(Value, readings, readings.values(), finding.distances(list(readings.values()))))
-        watched = readings.keys() & {*histogram.watched, *wanted}
+        watched = readings.keys() & {*histogram.watched, *wanted, *own.around}
         values.sort(key=lambda each: (each.sensor not in watched, -(each.distance or 0), each.sensor))
         most = len(watched) + MOST_UNWATCHED // len(findings)
         kept.update((each.sensor, each) for each in values[:most])

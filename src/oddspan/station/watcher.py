@@ -3,6 +3,7 @@
 Sending a plan costs the busiest relay as much as several rounds of watching. So the list changes with the
 plan, for nothing, and by itself only if a pressing sensor is missing or the others have waited long enough.
 A round whose plan lacks a value that is due, as after a revision or a restart, asks for it.
+So does one that lacks the names near a failed member, as `detect/crowds.py` explains.
 """
 
 from collections.abc import Iterable, Sequence
@@ -14,6 +15,7 @@ from msgspec import structs
 
 from oddspan.api.backend import Wanted
 from oddspan.detect.cost import ChannelState
+from oddspan.detect.crowds import naming_lane
 from oddspan.detect.query import HIGHEST, NAMES, Lane, Query
 from oddspan.detect.watch import Watch
 from oddspan.log.decision import Decision, Ranges
@@ -44,11 +46,13 @@ class Watcher:
         """The pinned, and those that were on the list before it last went out and are on it still."""
         self._knew_pins = False
         """When it last went out, or could have."""
+        self._failed: tuple[tuple[int, int], ...] = ()
 
     def succeed(self, before: "Watcher") -> None:
         """Carries on from the watcher under an earlier revision."""
         self._due = before._due | before._held()
         self._inherited, self._has_reviewed = before._inherited, before._has_reviewed
+        self._failed = before._failed
 
     def adopt(self, held: Query) -> Query:
         """Takes over the list that the mesh holds, and returns the plan without it."""
@@ -70,13 +74,26 @@ class Watcher:
             due = due.difference(scene.finding.histogram.watched, scene.finding.histogram.named)
         return [s for s in self._in_use(due) if not any(start <= s < stop for start, stop in absent)]
 
-    def query_for(self, sensors: list[int]) -> Query:
-        return Query(tuple(Lane(watch=tuple((each, 0) for each in own)) for own in self._by_lane(sensors)))
+    @property
+    def failed(self) -> dict[int, int]:
+        """As in `Wanted`."""
+        return dict(self.told.failed if self.told else self._failed)
+
+    def naming(self, scenes: Sequence[ChannelState]) -> Query:
+        """Asks for the names near failed members that these scenes lack."""
+        failed = self.failed
+        by_lane = zip(scenes, self._by_lane(self._in_use(failed)), strict=True)
+        lanes = (naming_lane(scene, {s: failed[s] for s in own}) if own else Lane() for scene, own in by_lane)
+        return Query(tuple(lanes))
+
+    def query_for(self, sensors: list[int], naming: Query) -> Query:
+        watches = (tuple((each, 0) for each in own) for own in self._by_lane(sensors))
+        return Query(tuple(map(_watching, naming.lanes, watches)))
 
     def review(self, decision: Decision, scenes: Sequence[ChannelState], plan: Query) -> None:
         """At the end of a round, with the plan that is about to go out."""
         wanted, self._has_reviewed = self.told or self._untold(decision), True
-        before = self._held() | self._due
+        before, self._failed = self._held() | self._due, wanted.failed
         if wanted.outdated:
             kept = [*dict.fromkeys([*sorted(wanted.pinned), *sorted(before), *wanted.sensors])]
             del kept[self._site.alarms.watched_sensors :]

@@ -1,0 +1,45 @@
+# Naming the readings that failed members hide
+
+## The problem
+A reading with k others near it is no outlier. So once k members had failed to one value, as slack hangers do, each further one paged nobody.
+[A feed's alarms](marks-and-deadbands.md) leave failed members out of the count, but that needs every value, and a mesh sends only a few.
+
+## The design
+1. The alarms tell the station which members have failed, and where each last lay 2 d apart.
+2. Where leaving those out would make a named reading an outlier, the verdict saves the readings around it. It also says within which *whole spans* it has left none out.
+3. The alarms ask their usual second query within those spans. They assume k peers just outside each, so they never list a reading wrongly.
+4. The planner sees such a crowd as one outlier, so its plans go on naming that place. If a plan does not, the round asks once more, in the pass that fetches watched values.
+
+The firmware and the wire are unchanged. The spans follow the values in a verdict, where 0.5.0 stops reading.
+A feed without values does not know who has failed. It takes its watched sensors and the last verdict's outliers and hidden readings instead, which include them.
+
+| option | why it lost |
+|---|---|
+| Name everything within d of each failed member's present value | A mended member would lead the names among thousands of sound ones for ten rounds |
+| Subtract the failed members from the counts, and judge again | Counts stop at k + 1. One mended member in a full bucket would put that whole bucket in doubt |
+| Let the station save its own second list | Its list of the failed lags, and in a feed's backlog by thousands of rounds. Late verdicts could not be judged again |
+| Save every small crowd, whoever is in it | A sound group of deck gauges is a small crowd too, and would be named for ever |
+| Page when a crowd's count grows | Counts are capped, and the page could name no sensor |
+| **Whole spans around hidden readings** | Chosen |
+
+These were reasoned, and only the last was built.
+
+## What it gains and costs
+`python -m benchmarks.crowd_pages 100 72` fails 16 of the built-in bridge's hangers to one value, one by one, with k = 10. Half of the sites have 900 sensors and half 6,000.
+The mesh is the real conductor behind a paper mesh. Each figure is the mean of 24 cases.
+
+| | before | now |
+|---|---|---|
+| Failed members that never paged, on a mesh | 39% | 0 |
+| The same on a feed without values | 39% | 0 |
+| The same on a feed | 0 | 0 |
+| Further pages of the same members, on a mesh or a feed without values | 9.8 | 0 |
+| The busiest relay's charge for queries and summaries | 91.0 µC a round | 95.3 |
+| The same in 48 cases without a failed crowd | 75.4 | 75.4 |
+
+The further pages were those of the first ten, whose spells ended when the eleventh came.
+
+## What stays
+More than k members that fail in the same rounds were never outliers, so none is known to have failed. A feed misses those too.
+A crowd that had formed under 0.5.0 has ended its spells, and stays company until its members are mended.
+A round without time for a further pass saves no span if its plan names none. After ten such rounds in a row, the spells end and page as they did before.
