@@ -23,7 +23,7 @@ Each cell has the damaged gauges that were found, and the sound ones that raised
 | Three in ten thermometers die on day 30 | 90, 118 | 91, 0 |
 | All die | 90, 430 | 95, 430 |
 
-A year after the last thermometer has died, the pasts have no temperatures, and the lines are flat. The seasons then pass for drift, as on a site that never had one.
+A year after the last thermometer has died, the pasts have no temperatures, and the lines are flat. The seasons then pass for drift, as on a site that never had one. [A later fix](bugs/seasons-passed-for-drift-without-thermometers.md) keeps the old lines.
 
 Doublings gave 24 further pages in the short seasons, all for creep. In the long ones they gave 35 for creep, and 5 for damage that had not grown but whose line was up to two years old.
 
@@ -56,4 +56,3 @@ They raise no alarm again, so a check that repeats the last one's drifts is neve
 ## What is left
 
 - A sensor with fewer than 14 days of medians a year is never judged.
-- A backlog that holds both a drift and the later replacement of that gauge is judged only from the new gauge on.

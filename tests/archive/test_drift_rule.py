@@ -9,9 +9,9 @@ from msgspec import defstruct, msgpack, structs
 
 from harness.archives import FIRST_BLOCK, save_medians
 from harness.creeping import FIRST_DAY, creeping_site, damaged_months, rising_day, sound_months
-from harness.known import known_issue, symptom
 from harness.sites import with_cells
 from harness.web.fake import FakeBackend, Log
+from harness.web.helpers import without
 from oddspan import UserError
 from oddspan.alarms.drifts import DAY_MS, DriftCheck, StoredDrift
 from oddspan.archive.drift import DriftEnd, DriftRule, due_days
@@ -122,7 +122,6 @@ def test_after_a_reset_only_the_days_since_count(checks):
     assert checks.found == {0: 126} == {0: rising_day(months, 0, first_day=61)}
 
 
-@known_issue("a check judges each sensor only from its latest gauge on")
 def test_a_backlog_raises_the_drift_of_a_gauge_that_has_been_replaced_since(checks):
     months = sound_months(0, SENSORS, 70)
     months.values[6 * 50 : 6 * 57, 0] += 20
@@ -130,8 +129,29 @@ def test_a_backlog_raises_the_drift_of_a_gauge_that_has_been_replaced_since(chec
     before = months.batch(range(65))
     checks.edit(sensors=with_cells("zero", S0="100"))
     checks.take(70, before, months.batch(range(65, 70), revision=1))
-    with symptom():
-        assert checks.found == {0: 56}
+    assert checks.found == {0: 56}
+
+
+@pytest.mark.parametrize("change", ["unit", "retirement", "late gauge", "two gauges"])
+def test_a_backlog_raises_a_drift_from_before_any_change_of_its_sensor(checks, change):
+    months = sound_months(0, SENSORS, 80)
+    months.values[6 * 50 : 6 * 57, 0] += 20
+    months.values[6 * 65 :, 0] -= 100
+    revised = 53 if change == "late gauge" else 65
+    batches = [months.batch(range(revised))]
+    if change == "unit":
+        checks.edit(toml={json.dumps("µε"): '"MPa"'})
+    elif change == "retirement":
+        months.values[:, 0] = np.nan
+        checks.edit(**without("S0"))
+    else:
+        checks.edit(sensors=with_cells("zero", S0="-100"))
+    batches.append(months.batch(range(revised, 72), revision=1))
+    if change == "two gauges":
+        months.values[6 * 72 :, 0] -= 100
+        checks.edit(sensors=with_cells("zero", S0="-200"))
+    checks.take(80, *batches, months.batch(range(72, 80), revision=checks.site.revision))
+    assert checks.found == {0: 56}
 
 
 def test_a_new_gauge_starts_afresh_and_no_other_revision_does(checks):
@@ -186,15 +206,47 @@ def test_a_sound_gauge_in_place_of_one_that_read_too_high_does_not_drift(checks)
     assert checks.found == {}
 
 
-@known_issue("a new gauge is told by a step within three days with medians after its revision")
 def test_a_new_gauge_does_not_drift_though_it_is_fitted_days_after_its_revision(checks):
     months = sound_months(0, SENSORS, 80)
     months.values[6 * 63 :, 0] -= 30
     checks.live(months, range(60))
     checks.edit(sensors=with_cells("zero", S0="-30"))
     checks.live(months, range(60, 80))
-    with symptom():
-        assert checks.found == {}
+    assert checks.found == {}
+
+
+@pytest.mark.parametrize("step", [1, 90], ids=["live", "as a backlog"])
+def test_the_past_of_a_gauge_that_is_fitted_weeks_after_its_revision_begins_as_it_is_fitted(checks, step):
+    months = sound_months(0, SENSORS, 120)
+    months.values[6 * 50 + 2 :, 0] -= 30
+    months.values[6 * 100 :, 0] += 15
+    checks.live(months, range(30))
+    checks.edit(sensors=with_cells("zero", S0="-30"))
+    for today in (*range(30 + step, 56, step), 120):
+        checks.take(today, months.batch(range(today - step if today < 120 else 30, today), revision=1))
+    assert checks.found == {0: 106}
+
+
+def test_damage_in_the_direction_of_a_recalibration_is_not_taken_for_a_late_gauge(checks):
+    months = sound_months(0, SENSORS, 80)
+    months.values[6 * 65 :, 0] += 30
+    checks.live(months, range(60))
+    checks.edit(sensors=with_cells("zero", S0="30"))
+    checks.live(months, range(60, 80))
+    assert checks.found == {0: 71}
+
+
+def test_a_new_gauge_that_has_no_baseline_while_it_learns_does_not_drift(checks):
+    months = sound_months(0, SENSORS, 90)
+    months.values[6 * 60 :, 0] += 50
+    months.values[6 * 70 :, 2] += 50
+    checks.edit(sensors=with_cells("zero", S0="400", S2="400"))
+    checks.live(months, range(60))
+    checks.edit(sensors=with_cells("zero", S0="", S2=""))
+    checks.live(months, range(60, 67))
+    checks.edit(sensors=with_cells("zero", S0="450", S2="400"))
+    checks.live(months, range(67, 90))
+    assert checks.found == {2: 76}
 
 
 @pytest.mark.parametrize(("drift", "grows", "rises"), [(25, 45, True), (4, 0, False)])
@@ -227,6 +279,14 @@ def test_with_no_thermometer_left_a_gauge_goes_by_what_its_channel_feels(checks,
     months.values[6 * 100 :, [0, 2]] += 15, -15
     checks.live(months, range(150))
     assert checks.found == {0: 106, 2: 106}
+
+
+def test_with_no_thermometer_left_no_gauge_drifts_because_its_own_was_warmer_than_the_others(checks):
+    months = sound_months(0, SENSORS, 70)
+    months.celsius[:, :8] += 6
+    months.celsius[6 * 50 :] = np.nan
+    checks.take(70, months.batch(range(70)))
+    assert checks.found == {}
 
 
 def test_with_no_thermometer_left_a_whole_channel_drifts_if_no_season_explains_it(checks):
@@ -417,12 +477,19 @@ def test_a_wrong_setting_is_named(tmp_path, settings, cause):
         creeping_site(tmp_path, 4, strain=settings)
 
 
-@known_issue("a past without temperatures gives a flat line, so the seasons pass for drift")
 def test_no_sound_gauge_drifts_a_year_after_the_last_thermometer_has_died(checks):
     months = sound_months(0, SENSORS, 540)
     months.celsius[6 * 40 :] = np.nan
     for today in range(30, 541, 30):
         checks.take(today, months.batch(range(today - 30, today)))
-    assert min(checks.found.values(), default=540) > 365
-    with symptom():
-        assert not checks.found
+    assert not checks.found
+
+
+def test_only_damage_drifts_in_the_years_without_thermometers_and_once_they_are_mended(checks):
+    """Four gauges never had one of their own."""
+    months = sound_months(1, SENSORS, 700)
+    months.celsius[6 * 100 : 6 * 640] = months.celsius[:, 4:8] = np.nan
+    months.values[6 * 600 :, [0, 4]] += 15, -15
+    for today in range(100, 701, 100):
+        checks.take(today, months.batch(range(today - 100, today)))
+    assert checks.found == {0: 606, 4: 606}

@@ -4,7 +4,7 @@
 2. Each week has a line in the temperature, through the days of the 52 weeks that ended two weeks before.
 3. A sensor drifts once `drift_days` judged days in a row lie further than `drift` from it, on one side.
 4. While its alarm is active, it keeps the line that raised it, and drifts again at twice its last distance.
-5. Its past begins after its last reset, and with its present gauge.
+5. Its past begins after its last reset, and with its gauge. A gauge that has gone is judged up to its end.
 
 A check is made once a day, of every day for which medians have come since the last. It is saved as a note,
 from which the alarms rise. So a check needs no memory but the log, and the alarms need no archive.
@@ -18,9 +18,9 @@ from numpy.typing import NDArray
 
 from oddspan.alarms.drifts import DAY_MS, DriftCheck, StoredDrift, doubled
 from oddspan.alarms.events import StoredAlarm
-from oddspan.archive.gauges import GaugeChanges, allowed_drifts
-from oddspan.archive.pasts import PAST_DAYS, SKIPPED_DAYS, Pasts, PastStarts
-from oddspan.archive.store import DAY_BLOCKS, SPAN_BLOCKS, USUAL_DELAY_DAYS, ArchiveStore, Sensors
+from oddspan.archive.gauges import GaugeChanges, Tenure, allowed_drifts
+from oddspan.archive.pasts import NO_DAY, PAST_DAYS, Pasts
+from oddspan.archive.store import DAY_BLOCKS, SPAN_DAYS, USUAL_DELAY_DAYS, ArchiveStore, Sensors
 from oddspan.log.decision import Ranges
 from oddspan.site.lines import Floats
 from oddspan.site.model import Site
@@ -98,20 +98,20 @@ class DriftRule:
         first_day, changed_day = last.first_day if last else days.start, self.store.take_changed_day()
         self._pasts.begin(changed_day)
         self._changes.begin(changed_day)
-        sensors = np.flatnonzero(site.measures(np.arange(site.sensors)))
-        sensors = sensors[_drift_days(sensors, site) > 0]
-        alarmed, found = _alarmed(site, ends), list[StoredDrift]()
+        sensors, sites = np.arange(site.sensors), site.lineage()
+        is_judged = np.logical_not(site.measures(sensors))  # A retired sensor's medians may come late.
+        is_judged[~is_judged] = _drift_days(sensors[~is_judged], site) > 0
+        sensors, alarmed, found = sensors[is_judged], _alarmed(site, ends), dict[int, StoredDrift]()
         for year in self._years(days):
-            with_pasts = range(year.start - PAST_DAYS - 3 * SKIPPED_DAYS, year.stop + 1)
-            sensors = np.setdiff1d(sensors, np.array([each.sensor for each in found], np.int64))
             for at in range(0, len(sensors), _SENSORS_AT_ONCE):
-                own = sensors[at : at + _SENSORS_AT_ONCE]
-                revisions = self._changes.first_revisions(own, with_pasts, site)
-                gauges = PastStarts(own, alarmed.first_days[own], revisions)
-                found += self._drifts(gauges, alarmed, year, first_day, site)
-                yield None
-        drifts = sorted(found, key=lambda each: -each.excess)[:MOST_DRIFTS]
-        needed = _drift_days(np.array([each.sensor for each in drifts], np.int64), site)
+                for tenure in self._changes.tenures(sensors[at : at + _SENSORS_AT_ONCE], year, site):
+                    gauges = tenure.gauges.where(~np.isin(tenure.gauges.sensors, [*found]))
+                    pasts = self._pasts if tenure.site is site else Pasts(self.store)
+                    for each in _drifts(pasts, tenure._replace(gauges=gauges), alarmed, year, first_day):
+                        found[each.sensor] = each
+                    yield None
+        drifts = sorted(found.values(), key=lambda each: -each.excess)[:MOST_DRIFTS]
+        needed = [_drift_days(np.array([each.sensor]), sites[each.revision]).item() for each in drifts]
         may_double = any(each.day + own < days.stop for each, own in zip(drifts, needed, strict=True))
         # The rules of 0.5.0 raise no alarm again, and the same check must not be made for ever.
         is_partial = (len(found) > len(drifts) or may_double) and not (last and last.drifts == drifts)
@@ -119,43 +119,48 @@ class DriftRule:
 
     def _years(self, days: range) -> list[range]:
         """These days, in parts of bounded size. A wrongly dated median may lie decades before the rest."""
-        filled = np.array([*self.store.read.spans]) * (span_days := SPAN_BLOCKS // DAY_BLOCKS)
+        filled = np.array([*self.store.read.spans]) * SPAN_DAYS
         years = (days[at : at + PAST_DAYS] for at in range(0, len(days), PAST_DAYS))
-        return [each for each in years if ((each.start <= filled + span_days) & (filled < each.stop)).any()]
+        return [each for each in years if ((each.start <= filled + SPAN_DAYS) & (filled < each.stop)).any()]
 
-    def _drifts(
-        self, gauges: PastStarts, alarmed: _Alarmed, days: range, first_day: int, site: Site
-    ) -> Iterator[StoredDrift]:
-        """For each sensor, the first of these days that completes a run. Only gaps call for a longer look.
 
-        Its last day before them counts too, as one that lacks its last block is over only with a later one.
-        """
-        usual = max(each.drift.days for each in site.channels if each.drift) + 8
-        for lookback in usual, usual + PAST_DAYS:
-            if not len(sensors := gauges.sensors):
-                return
-            span = range(days.start - lookback, days.stop)
-            weeks, last = (x - (x - first_day) % 7 for x in (np.array(span), alarmed.last_days[sensors]))
-            own = self._pasts.judged(gauges, span, weeks, last, site)
-            allowed, away = allowed_drifts(sensors, own.levels, site), own.values - own.expected
-            with np.errstate(invalid="ignore"):
-                bars = np.maximum(allowed * alarmed.bars[sensors], alarmed.distances[sensors])
-                runs, judged = _runs(np.sign(away) * (np.abs(away) > bars))
-            runs[judged < judged[lookback - 1]] = 0
-            complete = runs >= _drift_days(sensors, site)
-            for column in np.flatnonzero(complete.any(0)).tolist():
-                at = int(complete[:, column].argmax()), column
-                yield StoredDrift(
-                    sensor=sensors.item(column),
-                    revision=site.revision,
-                    day=span[at[0]],
-                    value=own.values.item(at),
-                    expected=own.expected.item(at),
-                    allowed=allowed.item(at),
-                    celsius=None if np.isnan(own.celsius[at]) else own.celsius.item(at),
-                    per_kelvin=own.slopes.item(at),
-                )
-            gauges = gauges.where(~complete.any(0) & ((runs > 0) & (runs == judged)).any(0))
+def _drifts(
+    pasts: Pasts, tenure: Tenure, alarmed: _Alarmed, days: range, first_day: int
+) -> Iterator[StoredDrift]:
+    """For each sensor, the first of these days that completes a run. Only gaps call for a longer look.
+
+    Its last day before them counts too, as one that lacks its last block is over only with a later one.
+    """
+    site, stop_day, gauges = tenure
+    gauges = gauges.where(site.measures(gauges.sensors))
+    gauges = gauges.where(_drift_days(gauges.sensors, site) > 0)
+    gauges = gauges._replace(first_days=np.maximum(gauges.first_days, alarmed.first_days[gauges.sensors]))
+    usual = max((each.drift.days for each in site.channels if each.drift), default=0) + 8
+    for lookback in usual, usual + PAST_DAYS:
+        if not len(sensors := gauges.sensors):
+            return
+        span = range(days.start - lookback, days.stop)
+        weeks, last = (x - (x - first_day) % 7 for x in (np.array(span), alarmed.last_days[sensors]))
+        own = pasts.judged(gauges, span, weeks, last, site)
+        allowed, away = allowed_drifts(sensors, own.levels, site), own.values - own.expected
+        with np.errstate(invalid="ignore"):
+            bars = np.maximum(allowed * alarmed.bars[sensors], alarmed.distances[sensors])
+            runs, judged = _runs(np.sign(away) * (np.abs(away) > bars))
+        runs[judged < judged[lookback - 1]] = runs[max(stop_day - span.start, 0) :] = 0
+        complete = runs >= _drift_days(sensors, site)
+        for column in np.flatnonzero(complete.any(0)).tolist():
+            at = int(complete[:, column].argmax()), column
+            yield StoredDrift(
+                sensor=sensors.item(column),
+                revision=site.revision,
+                day=span[at[0]],
+                value=own.values.item(at),
+                expected=own.expected.item(at),
+                allowed=allowed.item(at),
+                celsius=None if np.isnan(own.celsius[at]) else own.celsius.item(at),
+                per_kelvin=own.slopes.item(at),
+            )
+        gauges = gauges.where(~complete.any(0) & ((runs > 0) & (runs == judged)).any(0))
 
 
 def _drift_days(sensors: Sensors, site: Site) -> NDArray[np.int64]:
@@ -178,7 +183,7 @@ def _runs(sides: Floats) -> tuple[Sensors, Sensors]:
 
 
 def _alarmed(site: Site, ends: Sequence[DriftEnd]) -> _Alarmed:
-    found = _Alarmed(*(np.full(site.sensors, each) for each in (-(2**31), 2**31, 1.0, 0.0)))
+    found = _Alarmed(*(np.full(site.sensors, each) for each in (NO_DAY, 2**31, 1.0, 0.0)))
     for sensors, time_ms, rose_ms, drifts in ends:
         bars, other_bar = doubled(drifts)
         for own in (slice(*span) for span in sensors):

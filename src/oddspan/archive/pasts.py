@@ -6,7 +6,7 @@ import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
-from oddspan.archive.store import DAY_BLOCKS, ArchiveStore, Sensors
+from oddspan.archive.store import DAY_BLOCKS, SPAN_DAYS, ArchiveStore, Sensors
 from oddspan.site.lines import Floats, fit_lines, medians
 from oddspan.site.model import Site
 
@@ -14,6 +14,8 @@ PAST_DAYS: Final = 364
 SKIPPED_DAYS: Final = 14
 """Fewer let a line follow the damage before it has lasted for `drift_days`."""
 LEAST_DAYS: Final = 14
+NO_DAY: Final = -(2**31)
+"""Before all others."""
 _SEASONS_K: Final = 30
 """How far a year's daily temperatures may lie apart. A past that spans less may lack a season."""
 _LENDERS: Final = 64
@@ -55,14 +57,15 @@ class Pasts:
         With a channel's number for the gauges, it is the offsets of that channel's thermometers.
         """
         self._earlier = self._lines
-        self._lent: dict[tuple[int, range, int | None], Floats] = {}
-        """Temperatures by channel, days and the week that they are lent to. With None, they are felt."""
+        self._lent: dict[tuple[int, range, int | bytes], Floats] = {}
+        """Temperatures by channel, days and the week that they are lent to, or the weeks that feel them."""
+        self._spans: dict[int, list[int]] = {}
         self._thermometers: dict[tuple[int, range], Floats] = {}
 
     def begin(self, changed_day: int) -> None:
         """A check. No medians of an earlier day have come since the last one began."""
         self._earlier = {key: own for key, own in self._lines.items() if key[0] - SKIPPED_DAYS <= changed_day}
-        self._lines, self._lent, self._thermometers = {}, {}, {}
+        self._lines, self._lent, self._thermometers, self._spans = {}, {}, {}, {}
 
     def judged(
         self, gauges: PastStarts, days: range, weeks: Sensors, last: Sensors, site: Site
@@ -76,25 +79,61 @@ class Pasts:
         if (own := (gauges.first_revisions > 0) & (last < weeks.max())).any():
             kept = self._lines_of(gauges.where(own), last[None, own], np.zeros((1, own.sum())), site, False)
             own_weeks[:, own] = np.where(np.isnan(kept[0]), weeks[:, None], own_weeks[:, own])
-        levels, middles_c, slopes, low_c, high_c = self._lines_of(gauges, own_weeks, values, site, False)
+        levels, middles_c, slopes, *_ = lines = self._lines_of(gauges, own_weeks, values, site, False)
+        expected = self._expected(gauges, days, weeks, own_weeks, np.array([values, celsius]), lines, site)
         celsius = np.where(np.isnan(middles_c), np.nan, celsius)
-        expected = levels + slopes * (celsius - middles_c)
-        if (own := (np.isfinite(values + levels) & np.isnan(expected)).any(0)).any():
+        return JudgedDays(
+            values, _or(expected, levels), levels, celsius, np.where(np.isnan(celsius), 0, slopes)
+        )
+
+    def _expected(
+        self,
+        gauges: PastStarts,
+        days: range,
+        weeks: Sensors,
+        own_weeks: Sensors,
+        read: Floats,
+        lines: Floats,
+        site: Site,
+    ) -> Floats:
+        """By the best line and temperature that there are. NaN is left where all lines are flat."""
+        values, celsius = read
+        expected, is_due = _at(lines, celsius), np.isfinite(values + lines[0])
+        if (own := (is_due & np.isnan(expected)).any(0)).any():
+            own[own] = [bool(self._spans_of(each, site)) for each in site.channels_of(gauges.sensors[own])]
+        if own.any():
             lent_c = np.full((len(days), own.sum()), np.nan)
             for week in np.unique(own_weeks[:, own]).tolist():
                 of_week = self._lent_to(week, gauges.sensors[own], days, site)
                 lent_c = np.where(own_weeks[:, own] == week, of_week, lent_c)
-            lent = self._lines_of(gauges.where(own), own_weeks[:, own], lent_c, site, True)
-            expected[:, own] = _or(expected[:, own], lent[0] + lent[2] * (lent_c - lent[1]))
+            lent = self._lines_of(gauges.where(own), own_weeks[:, own], values[:, own], site, True)
+            expected[:, own], lines = _or(expected[:, own], _at(lent, lent_c)), lines.copy()
+            lines[:, :, own] = np.where(np.isnan(lent[1]), lines[:, :, own], lent)
+        _, middles_c, _, low_c, high_c = lines
         if (own := (np.isfinite(values + middles_c) & np.isnan(expected)).any(0)).any():
             felt_c = np.full(values.shape, np.nan)
             felt_c[:, own] = self._felt(gauges.sensors[own], days, site, weeks)
             # If most of a channel fails alike, it feels a temperature that no year has.
             unseen_k = (_SEASONS_K - (high_c - low_c)).clip(0)
-            felt_c = _or(felt_c, middles_c).clip(low_c - unseen_k, high_c + unseen_k)
-            expected = _or(expected, levels + slopes * (felt_c - middles_c))
-        slopes = np.where(np.isnan(celsius), 0, slopes)
-        return JudgedDays(values, _or(expected, levels), levels, celsius, slopes)
+            expected = _or(
+                expected, _at(lines, _or(felt_c, middles_c).clip(low_c - unseen_k, high_c + unseen_k))
+            )
+        is_flat, channels = is_due & np.isnan(expected), site.channels_of(gauges.sensors)
+        for channel in np.unique(channels[is_flat.any(0)]).tolist():
+            own, spans = is_flat.any(0) & (channels == channel), self._spans_of(channel, site)
+            earlier = _earlier_weeks(own_weeks[:, own], spans)
+            of_values = np.where(is_flat[:, own] & (earlier < own_weeks[:, own]), read[:, :, own], np.nan)
+            if np.isfinite(of_values[0]).any():
+                then = gauges.where(own), days, _earlier_weeks(weeks, spans), earlier, of_values
+                old = self._lines_of(gauges.where(own), earlier, of_values[0], site, False)
+                expected[:, own] = _or(expected[:, own], self._expected(*then, old, site))
+        return expected
+
+    def _spans_of(self, channel: int, site: Site) -> list[int]:
+        """Those in which it has a temperature."""
+        if channel not in self._spans:
+            self._spans[channel] = self._store.read.spans_with_temperatures(_lenders(channel, site).sensors)
+        return self._spans[channel]
 
     def _lines_of(
         self, gauges: PastStarts, weeks: Sensors, known: Floats, site: Site, is_lent: bool
@@ -125,12 +164,16 @@ class Pasts:
         channels = site.channels_of(sensors).tolist()
         for channel in {each for each in channels if (each, days, week) not in self._lent}:
             if np.isfinite(celsius := self._celsius(channel, days, site)).any():
-                key = week, site.revision, channel
-                if (offsets := self._lines.get(key, self._earlier.get(key))) is None:
-                    offsets = _offsets(self._celsius(channel, _past_of(week), site))
-                self._lines[key], celsius = offsets, celsius - offsets
+                celsius = celsius - self._offsets_of(channel, week, site)
             self._lent[channel, days, week] = _middles(celsius.T)
         return np.stack([self._lent[channel, days, week] for channel in channels], 1)
+
+    def _offsets_of(self, channel: int, week: int, site: Site) -> Floats:
+        key = week, site.revision, channel
+        if (offsets := self._lines.get(key, self._earlier.get(key))) is None:
+            offsets = _offsets(self._celsius(channel, _past_of(week), site))
+        self._lines[key] = offsets
+        return offsets
 
     def _celsius(self, channel: int, days: range, site: Site) -> Floats:
         """By day and lender. It reads a year ahead, which serves the weeks that follow."""
@@ -142,15 +185,17 @@ class Pasts:
         return np.asarray(celsius[: len(days)])
 
     def _felt(self, sensors: Sensors, days: range, site: Site, weeks: Sensors) -> Floats:
-        """By day and sensor, the temperature that its channel's values imply."""
-        channels = site.channels_of(sensors).tolist()
-        for channel in {each for each in channels if (each, days, None) not in self._lent}:
+        """By day and sensor, the temperature that its channel's values imply, on the scale of `_lent_to`."""
+        channels, key = site.channels_of(sensors).tolist(), weeks.tobytes()
+        for channel in {each for each in channels if (each, days, key) not in self._lent}:
             values, _ = self._days(lenders := _lenders(channel, site), days, site)
             own_weeks = np.broadcast_to(weeks[:, None], values.shape)
             levels, middles_c, slopes, *_ = self._lines_of(lenders, own_weeks, values, site, False)
             celsius = middles_c + (values - levels) / np.where(slopes == 0, np.nan, slopes)
-            self._lent[channel, days, None] = medians(values.T, celsius.T)[1]
-        return np.stack([self._lent[channel, days, None] for channel in channels], 1)
+            for week in np.unique(weeks[np.isfinite(celsius).any(1)]).tolist():
+                celsius[weeks == week] -= self._offsets_of(channel, week, site)
+            self._lent[channel, days, key] = medians(values.T, celsius.T)[1]
+        return np.stack([self._lent[channel, days, key] for channel in channels], 1)
 
     def _days(self, gauges: PastStarts, days: range, site: Site, only_over: bool = False) -> Floats:
         """The values and the temperatures, each by day and sensor. A day is over with its last block."""
@@ -177,11 +222,23 @@ def _past_of(week: int) -> range:
     return range(week - SKIPPED_DAYS - PAST_DAYS, week - SKIPPED_DAYS)
 
 
+def _earlier_weeks(weeks: Sensors, spans: list[int]) -> Sensors:
+    """For each, the week whose past ends with the last of these spans that began before its past, if any."""
+    firsts = SPAN_DAYS * np.array([0, *spans], np.int64)
+    counts = np.searchsorted(firsts[1:], weeks - SKIPPED_DAYS - PAST_DAYS)
+    return np.where(counts > 0, firsts[counts] + SPAN_DAYS + SKIPPED_DAYS, weeks)
+
+
+def _at(lines: Floats, celsius: Floats) -> Floats:
+    """What the figures of `_line` give for these temperatures."""
+    return np.asarray(lines[0] + lines[2] * (celsius - lines[1]))
+
+
 def _lenders(channel: int, site: Site) -> PastStarts:
     members = np.flatnonzero(site.measures(np.arange(site.sensors)))
     members = members[site.channels_of(members) == channel]
     chosen = members[:: -(-len(members) // _LENDERS)]
-    return PastStarts(chosen, np.full_like(chosen, -(2**31)), np.zeros_like(chosen))
+    return PastStarts(chosen, np.full_like(chosen, NO_DAY), np.zeros_like(chosen))
 
 
 def _offsets(celsius: Floats) -> Floats:

@@ -34,6 +34,7 @@ USUAL_DELAY_DAYS: Final = 2
 BAND_SENSORS: Final = 128
 SPAN_BLOCKS: Final = 384
 """64 days. Larger tiles make one sensor's past slower to read, and smaller ones a month of all."""
+SPAN_DAYS: Final = SPAN_BLOCKS // DAY_BLOCKS
 GROUP_BLOCKS: Final = 48
 """Of a tile's row group, which is all that a short period has to decode. Fewer compress less."""
 UNFILED_ROWS: Final = 400_000
@@ -50,7 +51,7 @@ ROW: Final = pl.Schema(
 _NOTES_AT_ONCE: Final = 64
 _UNCHECKED_NOTES: Final = 20_000
 """Where no channel has `drift`, no check ever takes them off the list."""
-_VERSION: Final = 3
+_VERSION: Final = 4
 _SCHEMA: Final = f"""
 BEGIN;
 CREATE TABLE tiles (span INTEGER, band INTEGER, checksum INTEGER, body BLOB, UNIQUE (span, band));
@@ -81,6 +82,26 @@ class NotesRead(Struct):
     """What has come since that last check for drift, or lay beyond its days."""
     tiles: dict[int, set[int]] = {}
     """By span, the bands that have been filed. So a damaged index cannot hide one."""
+    thermometers: dict[int, bytes] = {}
+    """By span, a bit for each sensor that has a temperature in it."""
+
+    def take_temperatures(self, rows: pl.DataFrame) -> None:
+        for (span,), own in rows.drop_nulls("temperature").group_by(pl.col("block") // SPAN_BLOCKS):
+            known = self._has_temperatures(span, own["sensor"].to_numpy().max() + 1)
+            known[own["sensor"]] = 1
+            self.thermometers[span] = np.packbits(known).tobytes()
+
+    def spans_with_temperatures(self, sensors: Sensors) -> list[int]:
+        """Of any of these sensors, in order."""
+        width = sensors.max() + 1
+        return sorted(
+            each for each in self.thermometers if self._has_temperatures(each, width)[sensors].any()
+        )
+
+    def _has_temperatures(self, span: int, sensors: int) -> NDArray[np.uint8]:
+        """By sensor, for at least so many."""
+        bits = self.thermometers.get(span, b"").ljust(-(-sensors // 8), b"\0")
+        return np.unpackbits(np.frombuffer(bits, np.uint8))
 
     def take_check(self, check: DriftCheck) -> None:
         self.check, stop = check, check.today * DAY_BLOCKS
@@ -126,6 +147,7 @@ class ArchiveStore:
                 blocks, news = rows["block"].to_numpy(), self._news(rows)
                 self._unfiled.append(rows)
                 read.spans.update(np.unique(blocks // SPAN_BLOCKS).tolist())
+                read.take_temperatures(rows)
                 self._changed_block = min(self._changed_block, int(blocks.min()))
                 if len(blocks := news["block"].to_numpy()):
                     ends = blocks.min(), blocks.max(), news["revision"].to_numpy().max()
