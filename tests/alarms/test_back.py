@@ -191,6 +191,23 @@ def fed_backs(tmp_path, steps):
         return [each["back"] for each in resettable(cluster).values()]
 
 
+@pytest.mark.parametrize("top", [None, 7], ids=["no revision", "a revision"])
+def test_a_revision_of_something_else_keeps_the_value_from_before_a_leap(tmp_path, top):
+    """The first leap is too small for an alarm, and only the second is mended."""
+    site = random_site(tmp_path / "site", sensors=40, channels={"strain": {"k": 3, "threshold": D, "top": 5}})
+    steps = np.full((55, 40), 600.0)
+    steps[5:, 0] += 0.7 * D
+    steps[35:40, 0] += 5 * D
+    with served(site, tmp_path) as cluster:
+        for number, row in enumerate(steps):
+            if number == 10 and top:
+                cluster.edit(toml={"top = 5": f"top = {top}"})
+            judge = CentralJudge(cluster.site)
+            made = judge.decision(number, row, judge.distances(row[None])[0], None)
+            cluster.save(replace(made, revision=cluster.site.revision))
+        assert resettable(cluster)["S0"]["back"] == "not back"
+
+
 def test_sensors_are_back_though_most_witnesses_had_failed_with_them(tmp_path):
     steps = np.full((20, 40), 600.0)
     steps[3:6, :33] += 1000 + 100 * np.arange(33)

@@ -36,7 +36,6 @@ from oddspan.alarms.marks import DEADBAND, Changed, Course, Courses, ListedReadi
 from oddspan.alarms.moves import Evidence, Moves
 from oddspan.alarms.samples import (
     INSTANT,
-    REVISION,
     SENSOR,
     VALUE,
     Samples,
@@ -45,6 +44,7 @@ from oddspan.alarms.samples import (
     find,
     measures_alike,
     samples_in,
+    steps_under,
     table_of,
     under,
 )
@@ -446,15 +446,13 @@ class OutlierAlarms(Struct, omit_defaults=True):
         is_calm = np.ones(values.shape[1], bool)
         is_calm[columns[is_there]] = False
         columns, is_there = find(calm := self.calm.table, values[SENSOR])
-        if is_there.any():
-            value, instant, revision = (
-                calm[row].take(columns, mode="clip") for row in (VALUE, INSTANT, REVISION)
-            )
-            thresholds = np.array([*(each.threshold_steps or 1 for each in site.channels), 1])
-            has_leapt = 2 * abs(values[VALUE] - value) >= thresholds[site.channel_of[values[SENSOR]]]
-            is_calm &= ~(
-                is_there & has_leapt & (revision == site.revision) & (at.instant - instant <= _LEAP_ROUNDS)
-            )
+        known = np.flatnonzero(is_there)
+        known = known[at.instant - calm[INSTANT].take(columns[known]) <= _LEAP_ROUNDS]
+        last, value = calm.take(columns[known], axis=1), values[VALUE].take(known)
+        # A new zero moves the value without the gauge, and a new gauge does the opposite.
+        leap = np.minimum(abs(value - last[VALUE]), abs(value - steps_under(last, site, site)))
+        thresholds = np.array([*(each.threshold_steps or 1 for each in site.channels), 1])
+        is_calm[known[2 * leap >= thresholds[site.channel_of[last[SENSOR]]]]] = False
         self.calm.put(values, is_calm)
         return is_calm
 

@@ -1,0 +1,13 @@
+# Any revision changed whether a sensor is back
+
+**Found by** the trial of many tellings, in seed 774133, and then in two of eight fresh seeds.
+
+**How it showed.** A hanger stepped by less than the threshold, later failed, and was mended only of that failure. It was `not back`. If some other gauge had been added or retired in between, it was `back`.
+
+**Cause.** After a leap, a sensor's value from before is kept for 120 rounds. The comparison was made only within one revision, so the first value under any other took its place.
+
+**Fix.** The two values are compared across revisions. It is a leap if both the raw and the zeroed value have leapt, as a recalibration moves only the one, and a new gauge only the other.
+
+**Cost.** None was measured.
+
+**Tests.** `test_a_revision_of_something_else_keeps_the_value_from_before_a_leap` and `test_an_added_gauge_does_not_change_whether_another_sensor_is_back`.
