@@ -38,7 +38,7 @@ class _NoMedians:
     def __init__(self, *_):
         pass
 
-    take = hear = __init__
+    take = hear = recall = __init__
 
     def due(self):
         return []

@@ -267,6 +267,7 @@ class Port:
             client.change_log(reply.log)
             self._leave_clock()
         client.hear(station, reply)
+        self._medians.recall(reply)
         if reply.leads:
             self._saved = reply.saved
         if client.follower.take(reply):

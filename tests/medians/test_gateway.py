@@ -8,7 +8,6 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from harness.known import cases, known_issue, symptom
 from harness.medians import FOUR_HOURS_S, Truth, rows_in, standing, weather
 from harness.processes import until
 from harness.sites import random_site
@@ -22,6 +21,7 @@ from oddspan.protocol.messages import StationToGateway
 from oddspan.protocol.names import RoundName
 from oddspan.site.history import History
 from oddspan.site.load import load_site
+from oddspan.station.median_intake import MedianIntake
 
 ROUND_S, ROUNDS, CLOCK = 120, 300, 7
 TIMES_S = [1_700_000_000 + ROUND_S * tick for tick in range(ROUNDS)]
@@ -32,13 +32,20 @@ class Rig:
 
     def __init__(self, folder):
         self.folder, self.now_s, self.batches, self.port = folder, 100.0, [], None
+        self.intake, self.leads = MedianIntake(), True
+        """Without an intake, the station forgets which rounds were answered."""
         self.values, self.celsius = weather(8, TIMES_S)
         self.truth = Truth(self.values.tolist(), self.celsius.tolist(), TIMES_S)
 
     def restart(self):
         self.stop()
         self.port = gateway.Port(self.folder / "cluster.toml")
-        self.port._uplink = SimpleNamespace(send=lambda report: self.batches.extend(report.medians))
+        self.port._uplink = SimpleNamespace(send=self._hear)
+
+    def _hear(self, report):
+        self.batches.extend(report.medians)
+        if self.intake:
+            self.intake.note_answers(0, report)
 
     def stop(self):
         if self.port:
@@ -47,7 +54,8 @@ class Rig:
     def reply(self, tick, is_dated=True):
         saved = (RoundName(CLOCK, tick - 1), 1000 * TIMES_S[tick - 1]) if tick and is_dated else None
         receipts = [each.digest for each in self.batches]
-        fields = {"clock_id": CLOCK, "leads": True, "log": "log", "saved": saved, "archived": receipts}
+        fields = {"clock_id": CLOCK, "leads": self.leads, "log": "log", "saved": saved, "archived": receipts}
+        fields["answered"] = self.intake and self.intake.answered.get(0)
         self.port._receive("a", StationToGateway(3, clock=100 * ROUND_S * tick, **fields))
 
     def play(self, ticks, is_dated=True):
@@ -146,8 +154,16 @@ def test_a_damaged_file_is_set_aside_and_costs_the_open_block(rig):
     assert (folder / "medians.damaged").exists()
 
 
-@pytest.mark.parametrize("loss", ["emptied", "unwritable"])
-def test_a_gateway_that_restarts_without_its_blocks_first_readings_gives_a_gap(rig, loss):
+@pytest.mark.parametrize(
+    ("loss", "station"),
+    [
+        ("emptied", "restarted"),
+        ("unwritable", "restarted"),
+        ("emptied", "restarted, and not leading"),
+        ("emptied", "saving nothing"),
+    ],
+)
+def test_a_gateway_that_restarts_without_its_blocks_first_readings_gives_a_gap(rig, loss, station):
     path = rig.folder / "data" / "gateway_0" / FILE
     if loss == "unwritable":
         path.mkdir(parents=True)
@@ -155,7 +171,11 @@ def test_a_gateway_that_restarts_without_its_blocks_first_readings_gives_a_gap(r
     rig.stop()
     rig.port = path.unlink() if loss == "emptied" else path.rmdir()
     rig.restart()
-    rig.play(range(30, 60))
+    rig.leads, is_saving = station == "restarted", station != "saving nothing"
+    rig.intake = None if is_saving else rig.intake
+    rig.play(range(30, 35), is_dated=is_saving)
+    rig.leads = True
+    rig.play(range(35, 60))
 
     def first_block():
         rig.reply(60)
@@ -166,16 +186,14 @@ def test_a_gateway_that_restarts_without_its_blocks_first_readings_gives_a_gap(r
     assert all(row.gap for row in rows)
 
 
-@pytest.mark.parametrize(
-    "disk",
-    cases(["full", "read-only"], known_issue("a read-only disk takes no mark"), "read-only"),
-)
+@pytest.mark.parametrize("disk", ["full", "read-only"])
 def test_readings_that_waited_in_memory_at_a_restart_cost_their_blocks(rig, monkeypatch, disk):
     """The first block ends with round 53."""
 
     def fail(*_):
         raise OSError(0, disk)
 
+    rig.intake = rig.intake if disk == "read-only" else None
     rig.play(range(40))
     rig.port._medians._thread.submit(int).result()
     with monkeypatch.context() as failing:
@@ -193,8 +211,28 @@ def test_readings_that_waited_in_memory_at_a_restart_cost_their_blocks(rig, monk
         return len(rows) == 8 * len(rig.truth.rounds) and rows
 
     rows = until(all_blocks)
-    with symptom():
-        assert sorted(row.block for row in rows if row.gap) == sorted(8 * sorted(rig.truth.rounds)[:2])
+    assert sorted(row.block for row in rows if row.gap) == sorted(8 * sorted(rig.truth.rounds)[:2])
+
+
+def test_a_power_cut_that_takes_the_files_last_rounds_costs_only_their_block(rig):
+    """The first block ends with round 53, and the second with round 173."""
+    path = rig.folder / "data" / "gateway_0" / FILE
+    rig.play(range(45))
+    rig.restart()
+    synced = path.read_bytes()
+    rig.play(range(45, 50))
+    rig.restart()
+    path.write_bytes(synced)
+    rig.play(range(60, 180))
+
+    def two_blocks():
+        rig.reply(180)
+        rig.port._repeat()
+        rows = [row for row in standing(rows_in(rig.batches)).values() if row.block <= first + 1]
+        return len(rows) == 16 and rows
+
+    first = min(rig.truth.rounds)
+    assert [row.block for row in until(two_blocks) if row.gap] == 8 * [first]
 
 
 def test_the_example_gateway_delivers_the_block_in_which_it_was_stopped(processes, cluster):  # noqa: F811

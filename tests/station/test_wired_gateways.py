@@ -44,6 +44,17 @@ def test_a_gateway_without_a_plan_is_asked_in_time_though_no_report_moves_the_cl
     assert [type(word) for word in words(1.3)] == [Ask]
 
 
+def test_a_gateway_that_restarts_is_told_the_last_round_that_it_answered(tmp_path):
+    site = random_site(tmp_path, "star", 8, gateways=2, round_seconds=2)
+    port_server = PortServer(Cluster("", (Station("a", "a:1"), Station("b", "b:1")), gateways=2), site)
+    port_server.lead(3, 0)
+    port_server.receive(0, GatewayToStation(205, told=[Answer(0, 1, 5, [], [], [], [], [], 0, 0)]), 2.05)
+    port_server.peer_down(0)
+    for peer in 0, 1:
+        port_server.receive(peer, GatewayToStation(0, running=False), 9)
+    assert {peer: reply.answered for peer, reply in port_server.drain(9)[0]} == {0: (0, 1), 1: None}
+
+
 def test_of_gateways_that_hear_each_other_s_sensors_one_counts_if_there_is_no_time_to_ask():
     mesh = PaperMesh([ChannelQuery(1, 20, 2)], np.zeros(12, int), np.arange(12) // 6, 0, lockstep=False)
     for _ in range(2):

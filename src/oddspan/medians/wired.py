@@ -30,11 +30,12 @@ TURN_S: Final = 0.25
 """Gateways send so long after each other, as all end a block at once. 10,000 then take 40 minutes."""
 WAITING_READINGS: Final = 1 << 24
 """While the disk fails, so many wait in memory. Further ones cost their blocks."""
-_UNDATED: Final = """
+_TABLES: Final = """
 CREATE TABLE IF NOT EXISTS undated (
     clock INTEGER, tick INTEGER, began_ms INTEGER, round_ms INTEGER,
     under BLOB, gap INTEGER, columns BLOB, cells BLOB
-)
+);
+CREATE TABLE IF NOT EXISTS last_round (clock INTEGER, tick INTEGER, began_ms INTEGER)
 """
 _DAMAGED: Final = sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB
 
@@ -52,6 +53,8 @@ class TakenRound(NamedTuple):
     """If its readings had to be dropped."""
     follows_others: bool = False
     """The stations had already saved a round of its block."""
+    answered: frozenset[RoundName] = frozenset()
+    """With the first of a life: the last round that each station had heard answered."""
 
     def dropped(self) -> "TakenRound":
         none = np.empty(0)
@@ -77,12 +80,25 @@ class GatewayMedians:
         self._heard: tuple[History, StationToGateway, list[bytes]] | None = None
         self._made: list[MedianBatch] = []
         self._saved: Saved | None = None
+        self._recalled: Saved | None = None
+        """The latest that any station has saved."""
+        self._answered: frozenset[RoundName] | None = frozenset()
+        """None once it has taken a round."""
         self._due: list[MedianBatch] = []
         self._is_woken = False
 
+    def recall(self, reply: StationToGateway) -> None:
+        """Any station's, as none may lead."""
+        with self._lock:
+            known = filter(None, (self._recalled, reply.saved))
+            self._recalled = max(known, key=lambda each: each[1], default=None)
+            if reply.answered and self._answered is not None:
+                self._answered |= {reply.answered}
+
     def take(self, taken: TakenRound) -> None:
         with self._lock:
-            if saved := self._saved:
+            taken, self._answered = taken._replace(answered=self._answered or frozenset()), None
+            if saved := self._saved or self._recalled:
                 time_ms = _time_ms(saved, taken.name, taken.began_ms, round(1000 * taken.site.round_seconds))
                 taken = taken._replace(follows_others=saved[1] // BLOCK_MS == time_ms // BLOCK_MS)
             has_room = len(self._rounds) * len(taken.sensors) < WAITING_READINGS
@@ -157,17 +173,21 @@ class GatewayMedians:
         """A new file cannot know who has the earlier readings of a block that has begun without it."""
         has_begun = not book.columns and (taken.follows_others or self._damaged.exists())
         gap = MedianGap.RESTARTED if has_begun else taken.gap
+        if lost := _last_lost(db, book, taken):
+            _lose_open_block(db, book)
+            self._store(db, book, lost)
         readings = book.columns.readings(taken.site, taken.sensors, taken.values, taken.celsius)
         when = *taken.name, taken.began_ms, round(1000 * taken.site.round_seconds)
         db.execute(
             "INSERT INTO undated VALUES (?, ?, ?, ?, ?, ?, ?, ?)", (*when, taken.digest, gap, *readings)
         )
+        db.execute("REPLACE INTO last_round (rowid, clock, tick, began_ms) VALUES (1, ?, ?, ?)", when[:3])
 
     def _open(self) -> tuple[sqlite3.Connection, MedianBook]:
         self._path.parent.mkdir(parents=True, exist_ok=True)
         db = sqlite3.connect(self._path)
         try:
-            db.executescript(f"PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL; {_UNDATED}")
+            db.executescript(f"PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL; {_TABLES}")
             with db:
                 return db, MedianBook(db, turn_s=self._turn_s)
         except BaseException:
@@ -178,6 +198,30 @@ class GatewayMedians:
         if self._opened:
             self._opened[0].close()
         self._opened = None
+
+
+def _last_lost(db: sqlite3.Connection, book: MedianBook, taken: TakenRound) -> TakenRound | None:
+    """The last round that an earlier life answered, if the file lacks it. Clocks have no order."""
+    if not taken.answered:
+        return None
+    last = db.execute("SELECT clock, tick, began_ms FROM last_round").fetchone()
+    if book.columns and not last:  # A file of 0.5.0 does not say.
+        return None
+    known = {
+        clock: (tick, began_ms)
+        for clock, tick, began_ms in filter(None, (last, (*taken.name, taken.began_ms)))
+    }
+    lacking = [each for each in taken.answered if each.clock in known]
+    lacking = [each for each in lacking if not (last and each.clock == last[0] and each.tick <= last[1])]
+    if not lacking:
+        return None
+    name = max(lacking, key=lambda each: (each.clock == taken.name.clock, each.tick))
+    tick, began_ms = known[name.clock]
+    began_ms += (name.tick - tick) * round(1000 * taken.site.round_seconds)
+    none = np.full(len(taken.sensors), np.nan)
+    return TakenRound(
+        name, began_ms, taken.site, taken.digest, taken.sensors, none, none, MedianGap.RESTARTED
+    )
 
 
 def _lose_open_block(db: sqlite3.Connection, book: MedianBook) -> None:

@@ -138,6 +138,8 @@ class StationToGateway(Struct, tag="reply", omit_defaults=True):
     """For a feed, the station's Unix time."""
     archived: list[bytes] = []
     """The digests of the peer's batches of medians that the pair has saved."""
+    answered: RoundName | None = None
+    """For a real gateway that is not running, the last round that it has answered this station."""
 
     def is_of(self, log: str) -> bool:
         """Whether a peer that serves this log, or none yet, may heed it."""

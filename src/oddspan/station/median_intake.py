@@ -8,6 +8,7 @@ from typing import Final
 from oddspan.errors import DecodeError
 from oddspan.protocol.medians import MedianBatch
 from oddspan.protocol.messages import GatewayToStation
+from oddspan.protocol.names import RoundName
 from oddspan.site.history import History
 
 _PEERS_AT_ONCE: Final = 8
@@ -20,6 +21,12 @@ class MedianIntake:
         """By peer and digest."""
         self.receipts: dict[int, list[bytes]] = {}
         """By peer, for its next reply."""
+        self.answered: dict[int, RoundName] = {}
+        """By peer. A gateway that restarts can tell from it whether its file lacks readings."""
+
+    def note_answers(self, peer: int, report: GatewayToStation) -> None:
+        if report.told:
+            self.answered[peer] = RoundName(report.clock_id, max(each.round for each in report.told))
 
     def hear(self, peer: int, report: GatewayToStation, logged: History) -> None:
         """Raises DecodeError. A batch under a revision that the log lacks will come again."""

@@ -212,6 +212,8 @@ class PortServer:
         ):
             raise DecodeError("an answer outside the rounds")
         report.slot = min(report.slot, self._rounds * self._round_slots)
+        if self._cluster.gateways:
+            self.medians.note_answers(peer, report)
         self.peers.note(peer, report, logged)
         if self._turns and isinstance(report, HostToStation):
             self._turns.put(*report.told, *report.outages)
@@ -374,6 +376,7 @@ class PortServer:
         self.config.fill(peer, reply, self.log_view)
         if report := self.peers.last.get(peer):
             reply.echo_ms = report.sent_ms
+            reply.answered = None if report.running else self.medians.answered.get(peer)
         if report and report.fed:
             reply.receipt, reply.wall_s = (
                 self.intake.receipt,
