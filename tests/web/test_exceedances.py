@@ -9,7 +9,6 @@ import numpy as np
 import pytest
 
 import oddspan
-from harness.known import known_issue, symptom
 from harness.overloads import LIMITS, Overloads, limited_site, save_readings, summary
 from harness.processes import oddspan as command
 from harness.scenes import played
@@ -191,7 +190,6 @@ def test_the_report_dates_every_overload(cluster):
     )
 
 
-@known_issue("a mesh gives the values of only the furthest eight sensors beyond a limit")
 def test_a_mesh_s_overload_has_its_peak_behind_eight_worse_sensors(tmp_path):
     """Twelve pass the limit together, so none is an outlier. A smaller mesh would give every value."""
     readings = np.zeros((18, 600))
@@ -205,8 +203,7 @@ def test_a_mesh_s_overload_has_its_peak_behind_eight_worse_sensors(tmp_path):
             cluster.save(decision)
         (overload,) = (each for each in listed(cluster) if each["round"] == 16)
     assert overload["sensors"] == 12
-    with symptom():
-        assert overload["peak"] and overload["peak"]["value"] == 90
+    assert overload["peak"] and overload["peak"]["value"] == 90
 
 
 def test_each_overload_is_listed_though_sound_sensors_keep_passing_a_tight_limit(tmp_path):

@@ -147,8 +147,12 @@ class Beyond:
         among = tuple((value, value) for value in sorted(rivals))
         return replace(lane, first=ties, among=among, watch=tuple(watch))
 
-    def breaches(self, lane: int) -> tuple[StepBreach, ...]:
-        """What is proved so far."""
+    @cached_property
+    def breaches(self) -> list[tuple[StepBreach, ...]]:
+        """By lane, what is proved so far."""
+        return [*map(self._breaches, range(len(self._histograms)))]
+
+    def _breaches(self, lane: int) -> tuple[StepBreach, ...]:
         pairs = ((limit, self._by_rows(lane, limit, each)) for limit, each in self._pairs(lane))
         return tuple(
             breach_of(limit, each, self._proved(lane, each)) for limit, each in pairs if each.readings

@@ -438,7 +438,7 @@ class Conductor:
             decision = refused(this.number, reason, self._roster.sensors, len(self._channels), slot)
         elif evaluation:
             unfinished = "the round ended with readings still in doubt"
-            wanted = self.watcher.told.sensors if self.watcher and self.watcher.told else ()
+            wanted = self.watcher.saved(evaluation.beyond.breaches) if self.watcher else []
             hidden = [
                 hidden_in(each, self.watcher.failed if self.watcher else ()) for each in evaluation.scenes
             ]
@@ -577,7 +577,7 @@ class Conductor:
         if not self.watcher or this.unfetched or not audience.has_slack:
             return set()
         absent = [*coverage.unreached, *coverage.no_reading]
-        lacking = self.watcher.lacking(evaluation.scenes, absent, self._inherit)
+        lacking = self.watcher.lacking(evaluation.scenes, evaluation.beyond.breaches, absent, self._inherit)
         homes, naming = set(self._roster.home[lacking].tolist()), self.watcher.naming(evaluation.scenes)
         names = naming.encode() if any(lane.zones for lane in naming.lanes) else None
         holders = {

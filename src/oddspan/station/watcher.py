@@ -3,7 +3,8 @@
 Sending a plan costs the busiest relay as much as several rounds of watching. So the list changes with the
 plan, for nothing, and by itself only if a pressing sensor is missing or the others have waited long enough.
 A round whose plan lacks a value that is due, as after a revision or a restart, asks for it.
-So does one that lacks the names near a failed member, as `detect/crowds.py` explains.
+So does one that lacks the names near a failed member, as `detect/crowds.py` explains, or the values
+of `newcomers.py`.
 """
 
 from collections.abc import Iterable, Sequence
@@ -21,6 +22,7 @@ from oddspan.detect.watch import Watch
 from oddspan.log.decision import Decision, Ranges
 from oddspan.site.model import Site
 from oddspan.station.lockstep_alarms import LockstepAlarms
+from oddspan.station.newcomers import Breaches, Newcomers
 
 PATIENCE_ROUNDS: Final = 24
 """How long a change that is not pressing waits for a new plan to ride with."""
@@ -34,6 +36,7 @@ class Watcher:
         """From the saved alarms and pins."""
         self.alarms: LockstepAlarms | None = None
         """Asked where nobody tells it."""
+        self._newcomers = Newcomers()
         self._has_reviewed = False
         self._site = site
         self._watches: list[Watch] = [()] * site.lane_count
@@ -52,7 +55,7 @@ class Watcher:
         """Carries on from the watcher under an earlier revision."""
         self._due = before._due | before._held()
         self._inherited, self._has_reviewed = before._inherited, before._has_reviewed
-        self._failed = before._failed
+        self._failed, self._newcomers = before._failed, before._newcomers
 
     def adopt(self, held: Query) -> Query:
         """Takes over the list that the mesh holds, and returns the plan without it."""
@@ -65,11 +68,18 @@ class Watcher:
     def attach(self, plan: Query) -> Query:
         return Query(tuple(map(_watching, plan.lanes, self._watches)))
 
-    def lacking(self, scenes: Sequence[ChannelState], absent: Ranges, fresh: bool) -> list[int]:
+    def saved(self, breaches: Breaches) -> list[int]:
+        """The sensors whose values a verdict saves, if it has them."""
+        return [*(self.told.sensors if self.told else ()), *self._newcomers.hidden(breaches)]
+
+    def lacking(
+        self, scenes: Sequence[ChannelState], breaches: Breaches, absent: Ranges, fresh: bool
+    ) -> list[int]:
         """The sensors whose values are due, and not in these scenes. `fresh` is in a leader's first round."""
         due = self._due
         if self.told and (fresh or not self._knew_pins):
             due = self.told.pinned.union(due.intersection(self.told.sensors))
+        due = due.union(self._newcomers.hidden(breaches))
         for scene in scenes:
             due = due.difference(scene.finding.histogram.watched, scene.finding.histogram.named)
         return [s for s in self._in_use(due) if not any(start <= s < stop for start, stop in absent)]
@@ -94,6 +104,7 @@ class Watcher:
         """At the end of a round, with the plan that is about to go out."""
         wanted, self._has_reviewed = self.told or self._untold(decision), True
         before, self._failed = self._held() | self._due, wanted.failed
+        self._newcomers.note([each.beyond for each in decision.channels], self._site.alarms.off_rounds)
         if wanted.outdated:
             kept = [*dict.fromkeys([*sorted(wanted.pinned), *sorted(before), *wanted.sensors])]
             del kept[self._site.alarms.watched_sensors :]
