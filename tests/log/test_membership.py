@@ -750,6 +750,15 @@ def test_one_lost_disk_before_a_new_station_has_started_needs_no_operator():
     assert saves_again(stations, rounds, 60)
 
 
+def test_a_new_station_is_not_taken_in_on_what_was_said_of_the_one_that_it_replaces():
+    stations, rounds = with_copy()
+    stations.kill("x")
+    stations.run(3, rounds)
+    stations.edit_files("abx", "c")
+    stations.run(10, rounds)
+    assert {*stations.members.stations} == {*"abx"} and stations.members.voters == {*"ab"}
+
+
 def test_a_new_station_cannot_take_a_voters_place_before_it_has_voted():
     stations, rounds = with_copy()
     stations.retire("c"), stations.kill("x")

@@ -16,6 +16,7 @@ from typing import Final, NamedTuple
 
 from msgspec import structs
 
+from oddspan.log.membership import Membership
 from oddspan.log.messages import BATCH_ROUNDS, Heartbeat, Offer, Standing
 from oddspan.log.patience import GracePeriod
 from oddspan.log.replica import Replica, Role
@@ -156,7 +157,9 @@ class Election:
         """The peers whose pending rounds can be had, at first or second hand."""
         peers, found = self.peers, dict[str, Standing]()
         for peer, beat in self.linked.items():
-            found |= {third: beat.third for third in peers if third != peer and beat.third}
+            theirs = beat.report.state.members or Membership(self._replica.founders)
+            thirds = (third for third in peers if third != peer and third in theirs.seats)
+            found |= {third: beat.third for third in thirds if beat.third}
         return found | {peer: each for peer, beat in self._fellows.items() if (each := beat.standing)}
 
     @property
