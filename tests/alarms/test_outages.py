@@ -253,7 +253,9 @@ def test_a_crack_is_paged_while_the_index_is_rebuilt_and_no_old_alarm_is(tmp_pat
     rebuilt, take = threading.Event(), AlarmIndex.advance
     with served(site := small_site(tmp_path), tmp_path, **pager.options()) as cluster:
         cluster.save(outliers=[4], times=3)
-        eventually(lambda: pager.open() and post(cluster.urls[0], "acknowledge").is_success)
+        eventually(pager.open)
+        # An action that is saved still gets a 503 if the list in its answer waits for longer than that.
+        eventually(lambda: not pager.open() or post(cluster.urls[0], "acknowledge").is_success)
         eventually(lambda: not pager.open())
         cluster.stop(0)
         cluster.save(outliers=[4], times=50)

@@ -286,7 +286,10 @@ def test_an_id_that_was_paged_by_a_station_that_missed_the_rise_becomes_another_
             cluster.start(1)
         eventually(lambda: told(hook, "merged") == ["outlier-4-7"])
         (listed,) = post(url, "acknowledge", "outlier-4-7").json()["alarms"]
-        assert (listed["id"], listed["state"], told(hook, "raised")) == (ALARM, "standing", [ALARM])
+        assert (listed["id"], listed["state"]) == (ALARM, "standing")
+        # The other station may stand in for a slow leader, and its repeat is the very same delivery.
+        first, *repeats = (each for each in list(hook.accepted) if each["changes"][0]["change"] == "raised")
+        assert changes([first]) == [("raised", ALARM, 2, False)] and repeats == [first] * len(repeats)
         assert get(f"{url}/api/events", alarm="outlier-4-7")[0]["same_as"] == ALARM
         eventually(lambda: not list(cluster.options[1].folder.glob("paged-*")))
 
@@ -483,7 +486,8 @@ def test_a_long_pause_is_a_stall_that_no_other_leader_cuts_short(tmp_path, hook,
     with served(small_site(tmp_path), tmp_path, webhook=hook.url) as cluster:
         cluster.save(outliers=[4], times=3)
         eventually(lambda: stalled(cluster))
-        assert (len(hook.refused), cluster.backends[0].fit) == (1, True)
+        eventually(lambda: cluster.backends[0].fit)  # An impatient station is unfit while its index lags.
+        assert len(hook.refused) == 1 and stalled(cluster)
 
 
 def test_a_restart_loses_no_saving_again(tmp_path, hook, impatient):
