@@ -192,6 +192,33 @@ def test_a_second_failure_of_a_fed_gauge_is_another_alert_while_the_mesh_is_down
         assert eventually(firing) != first
 
 
+@pytest.mark.parametrize("is_alone", [False, True])
+def test_a_further_rise_that_0_5_0_has_sent_stays_the_same_alert(tmp_path, processes, impatient, is_alone):
+    def firing(name="outlier-1-0"):
+        return [each["labels"] for each in pager.manager.firing() if each["labels"]["alarm"] == name]
+
+    pager = pagers.ByAlertmanager(processes, tmp_path)
+    with served(two_sided(tmp_path / "site"), tmp_path, **pager.options()) as cluster:
+        (story := Story(cluster, None)).play(3, damaged(-80))
+        story.play(3, damaged(-300))
+        eventually(lambda: ["again" in each for each in firing()] == [True])
+        (alert,) = pager.manager.firing()
+        cluster.stop(0)
+        pager.manager.process.kill()
+        pager.manager.process.wait()
+        del alert["labels"]["again"]
+        http.post(f"{pager.manager.start().url}/api/v2/alerts", json=[alert]).raise_for_status()
+        story.play(3, [300, 900, *SOUND[2:]])
+        save_findings(cluster)
+        cluster.saving = cluster.backends[0].serving = not is_alone
+        cluster.start(0)
+        eventually(lambda: len(pager.open()) > 1)
+        assert firing() == [alert["labels"]]
+        cluster.saving = cluster.backends[0].serving = True
+        story.play(3, [10, 900, *SOUND[2:]])
+        eventually(lambda: ["again" in each for each in firing()] == [True])
+
+
 def test_lasting_fed_damage_rises_once_after_a_restore_though_the_mesh_has_never_saved_a_round(tmp_path):
     log = Log(two_sided(tmp_path))
     for tick in range(16):

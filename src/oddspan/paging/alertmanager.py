@@ -26,7 +26,7 @@ from msgspec.structs import replace
 from oddspan.api.backend import Unavailable
 from oddspan.history.index import AlarmIndex
 from oddspan.log.database import StoreError
-from oddspan.paging.alerts import NAME, Alert, Identity, alert_of, outcome_of
+from oddspan.paging.alerts import NAME, Alert, Identity, alert_of, as_held, outcome_of
 from oddspan.paging.indexer import Delay
 from oddspan.paging.pager import OUTAGES, Outage, Pager, PagingTurn
 from oddspan.paging.receiver import Receiver, Undelivered, in_batches
@@ -187,26 +187,34 @@ class Alertmanager:
 
     async def _fire_new(self, find: Callable[[], AsyncIterator[list[Alert]]]) -> dict[Identity, Alert]:
         """Returns all that it has found."""
-        found: dict[Identity, Alert] = {}
+        found, firing = dict[Identity, Alert](), None
         with suppress(Unavailable, StoreError):
             async for part in find():
+                if firing is None and any("again" in each.labels for each in part):
+                    firing = {}
+                    with suppress(Undelivered):  # Two pages are better than none.
+                        firing = await self._firing()
+                part = [as_held(each, firing or {}) for each in part]
                 await self._fire([each for each in part if each.identity not in self._told])
                 found |= {each.identity: each for each in part}
         return found
+
+    async def _firing(self) -> dict[Identity, Alert]:
+        query = urlencode({"filter": f'log=~"{self._pager.watch.status.log}|none"'})
+        reply = await self._receiver.get(f"{_ALERTS}?{query}")
+        return await asyncio.to_thread(_by_identity, reply.body)
 
     async def _reconcile(self) -> None:
         """What is firing is read first, so that the log that it is held against is at least as new."""
         goes_ahead = self._pager.indexer.is_slow or self._pager.lacks_alarms
         ahead = await self._fire_new(self._ahead) if goes_ahead else {}
-        query = urlencode({"filter": f'log=~"{self._pager.watch.status.log}|none"'})
-        reply = await self._receiver.get(f"{_ALERTS}?{query}")
-        firing = await asyncio.to_thread(_by_identity, reply.body)
+        firing = await self._firing()
         if not await self._catches_up():
             return await self._add()
         self._told = {key: when for key, when in self._told.items() if key in firing}
         wanted = ahead | await self._renew(self._not_saving(), firing)
         async for part in self._unacknowledged():
-            wanted |= await self._renew(part, firing)
+            wanted |= await self._renew([as_held(each, firing) for each in part], firing)
         self._told = {key: when for key, when in self._told.items() if key in wanted}
         others = [each for key, each in firing.items() if key not in wanted]
         calls = [each for each in (wanted | firing).values() if each.labels.get("alertname") == NOT_SAVING]

@@ -1,5 +1,6 @@
 """An alarm as an alert of Prometheus's Alertmanager. Labels identify it, and annotations describe it."""
 
+from collections.abc import Mapping
 from datetime import datetime
 from typing import Final
 from urllib.parse import quote
@@ -84,6 +85,13 @@ def alert_of(alarm: Alarm | Change, cluster: dict[str, str], dashboard: str) -> 
         "unsaved": "The stations cannot save, so it cannot be acknowledged yet" * isinstance(alarm, Change),
     }
     return Alert(_given(labels), _given(annotations))
+
+
+def as_held(alert: Alert, firing: Mapping[Identity, Alert]) -> Alert:
+    """Without `again` if its rise is firing so, as 0.5.0 sends it. Another label would page again."""
+    plain = Alert({key: each for key, each in alert.labels.items() if key != "again"}, alert.annotations)
+    held = firing.get(plain.identity)
+    return plain if held and held.annotations.get("raised") == alert.annotations["raised"] else alert
 
 
 def _furthest(drifts: list[SensorDrift]) -> str | None:
