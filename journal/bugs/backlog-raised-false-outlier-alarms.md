@@ -11,6 +11,6 @@ After a gap, it judges `on_rounds` rounds in a row before it skips again. Otherw
 
 **Not built.** Counting the gap as sound readings would end the spells of known damage, which would then page again.
 
-**Cost.** Absences, and gauges that read seldom, wait for the index amid a backlog. If the index is stuck too, the verdicts that were passed over are judged as late ones, and a blip among those can still add to one in the last sample.
+**Cost.** Absences, and gauges that read seldom, wait for the index amid a backlog. If the index is stuck too, the verdicts that were passed over are judged as late ones, and [a blip among those once added to one in the last sample](passed-over-blips-added-up.md).
 
 **Test.** `test_blips_on_either_side_of_what_it_passes_over_do_not_add_up` and `test_lasting_damage_pages_though_rounds_keep_coming_faster_than_they_are_judged`.

@@ -359,11 +359,36 @@ def test_the_fallback_pages_no_id_that_the_log_gives_to_other_sensors(tmp_path, 
     ]
 
 
-@known_issue("what was passed over is judged oldest first, and the gap that is left counts as unknown")
 def test_a_blip_that_it_had_passed_over_does_not_add_to_one_in_its_last_sample(tmp_path, slow_rules):
     log = Log(site := two_sided(tmp_path))
     for tick in range(60):
         log.save(verdict(site, False, tick, [400 if tick in (0, 1, 54, 55) else 600, *SOUND[1:]]))
     changes = told(fallback_of(backend := FakeBackend(log), LogLength(0, 0)), backend, is_stuck=True)
+    assert not changes
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_what_it_had_passed_over_pages_five_rounds_of_damage_and_no_blips(tmp_path, slow_rules, seed):
+    dice, log = random.Random(seed), Log(site := two_sided(tmp_path))
+    blips = {tick + own for tick in range(dice.randrange(8), 120, 8) for own in (0, 1)}
+    damaged = range(first := dice.randrange(10, 110), first + 5)
+    fallback = fallback_of(backend := FakeBackend(log), LogLength(0, 0))
+    for tick in range(120):
+        log.save(
+            verdict(
+                site, False, tick, [600 - 200 * (tick in blips), 600 + 200 * (tick in damaged), *SOUND[2:]]
+            )
+        )
+        for _ in range(dice.randrange(20) * (dice.random() < 0.05)):
+            asyncio.run(fallback.advance(backend.status(), False, True))
+    assert [each.reading.value for each in told(fallback, backend, is_stuck=True)] == [800]
+
+
+@known_issue("the listings just before what it passes over are forgotten, and not judged again")
+def test_brief_damage_pages_though_it_passes_over_the_last_of_it(tmp_path, slow_rules):
+    log = Log(site := two_sided(tmp_path))
+    for tick in range(60):
+        log.save(verdict(site, False, tick, [400 if tick < 3 else 600, *SOUND[1:]]))
+    changes = told(fallback_of(backend := FakeBackend(log), LogLength(0, 0)), backend, is_stuck=True)
     with symptom():
-        assert not changes
+        assert changes

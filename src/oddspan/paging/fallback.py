@@ -235,9 +235,10 @@ class FallbackAlarms:
         self._waiting = deque(each for *_, each in turns)
 
     def _judge_left_over(self, own: Forecast) -> None:
+        """The newest first, so that no gap lies between a verdict and those whose counts it joins."""
         until_s = time.monotonic() + forecast.SLICE_S
         while self._left and time.monotonic() < until_s:
-            is_round, number = self._left.popleft()
+            is_round, number = self._left.pop()
             with suppress(StoreError):
                 read = self._backend.rounds if is_round else self._backend.notes
                 records: Sequence[LogRecord] = self._reader.read(partial(read, number, 1))
