@@ -39,3 +39,7 @@ Its mesh never knows an unlisted sensor's distance.
 
 **Tests.** `test_members_that_fail_to_where_an_alarmed_one_reads_raise_an_alarm` and `test_members_that_snap_just_after_an_alarmed_one_page_though_it_has_moved` have their old value again.
 `test_members_that_creep_to_a_slightly_damaged_one_raise_an_alarm`, which failed in 0.4.1 too, now passes. `test_members_that_leap_to_a_slight_outlier_raise_its_alarm_again` is of a feed.
+
+**A real mesh does better than that model.** The expected failure and the benchmark withhold every unlisted sensor's distance. A real conductor names the place of a recent outlier, and so has it.
+With 50, 600 and 6,000 sensors, and with five members or a fifth of them leaping to an outlier at 1.025 d, all 24 cases paged. In `python -m benchmarks.crowd_pages 100 72`, a mesh and a feed each missed 2 of 24.
+So no rule was changed. `test_a_mesh_pages_members_that_leap_to_an_outlier_at_the_very_threshold` holds that, and the expected failure stands for a round that only bounds the distance.

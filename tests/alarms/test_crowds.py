@@ -149,3 +149,10 @@ def test_the_saved_spans_are_whole_and_list_only_what_a_plain_count_of_peers_doe
         assert all(way == "mesh" and truth[sensor][1] < 3 * D for sensor in missed)
         found += len(own.among_failed)
     assert found > 100
+
+
+@pytest.mark.parametrize("joining", [5, 120])
+def test_a_mesh_pages_members_that_leap_to_an_outlier_at_the_very_threshold(tmp_path, joining):
+    rows = failing(1).repeat(40, axis=0)
+    rows[5:, SLACK] = rows[20:, 40 : 40 + joining] = np.sort(rows[0])[K - 1] - D - 5
+    assert Told(site_of(tmp_path, rows), "mesh").play(rows)[-1] == (29, SLACK)

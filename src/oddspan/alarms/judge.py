@@ -13,7 +13,15 @@ from msgspec import Struct, field
 from msgspec.structs import replace
 
 from oddspan.alarms.drifts import DriftCheck
-from oddspan.alarms.events import BY_FED_TIME, Rise, Shelf, StoredAction, StoredAlarm, StoredEvent
+from oddspan.alarms.events import (
+    BY_FED_TIME,
+    Rise,
+    Shelf,
+    StoredAction,
+    StoredAlarm,
+    StoredEvent,
+    StoredSample,
+)
 from oddspan.alarms.findings import ActionOutcome, Finding, LogPosition, Paged, Started, WorksEvent, decoded
 from oddspan.alarms.notes import Act, Action, ActionStamp, ClockNote, EndWorks, FedClockNote, Pin, PlanWorks
 from oddspan.alarms.panel import Find, Panel
@@ -22,10 +30,12 @@ from oddspan.alarms.stretches import is_among
 from oddspan.alarms.works import Booking, WorksSchedule, sides_of
 from oddspan.api.models import WorksKind
 from oddspan.log.decision import Decision
+from oddspan.log.fetches import FETCHED_HISTORIES, Pieces, fetch_in
 from oddspan.log.late import is_verdict, verdict_of
 from oddspan.log.record import Note, is_placeholder
 from oddspan.log.revisions import revision_id
 from oddspan.protocol.battery import PARTS
+from oddspan.protocol.recorded import RecordedSpan, decode_samples
 from oddspan.site.history import History
 from oddspan.site.model import Site
 
@@ -175,6 +185,8 @@ class AlarmJudge:
             finding = Finding(events)
         elif isinstance(content, Paged):
             finding = self._take_paged(content)
+        elif note.id.startswith(FETCHED_HISTORIES):
+            finding = self._take_fetched(note)
         elif isinstance(content, Started):
             finding = Finding(self._panel.take_restore(*content.kept, note.number) if content.kept else [])
         else:
@@ -220,6 +232,21 @@ class AlarmJudge:
         if closed.acknowledged is not None and closed.acknowledged >= mark.notes:
             closed = replace(closed, acknowledged=None)
         return replace(closed, shelf=None)
+
+    def _take_fetched(self, note: Note) -> Finding:
+        """It changes no alarm now, but may show later that a sensor is back."""
+        pieces = fetch_in(note)
+        for code, bodies in sorted(pieces.spans.items(), reverse=True) if isinstance(pieces, Pieces) else ():
+            span = RecordedSpan.of(code)
+            for sensor, body in () if span.hourly else bodies.items():
+                samples = enumerate(decode_samples(body, span.length), span.first)
+                own = [
+                    StoredSample(value, n, revision)
+                    for n, (value, revision) in samples
+                    if isinstance(value, int)
+                ]
+                self._panel.tracker.outliers.take_history(sensor, own, self._site)
+        return Finding()
 
     def _take_paged(self, paged: Paged) -> Finding:
         """An id that the saved rounds have not raised rises now, unless its sensors have another alarm.

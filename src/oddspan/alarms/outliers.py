@@ -19,6 +19,7 @@ from msgspec import Struct, field
 from numpy.typing import NDArray
 
 from oddspan.alarms import peers
+from oddspan.alarms.back import LEAP_ROUNDS
 from oddspan.alarms.chronology import Chronology, Placement
 from oddspan.alarms.events import AlarmId, Rise, StoredAlarm, StoredReading, StoredSample
 from oddspan.alarms.failures import (
@@ -50,6 +51,7 @@ from oddspan.alarms.samples import (
 )
 from oddspan.alarms.stretches import common, is_among, union, without
 from oddspan.alarms.tracks import Delays
+from oddspan.alarms.witnesses import VALUES
 from oddspan.log.decision import PEAKS, Decision, Ranges, members, ranges
 from oddspan.log.values import values_of, whole_spans
 from oddspan.settings.schema import Channel
@@ -87,6 +89,8 @@ class OutlierCase(Struct, array_like=True):
     """The instant of `latest`."""
     is_astray: bool = False
     """Others may have ended that spell, by failing alike."""
+    fetched: StoredSample | None = None
+    """Its value from before, by its own history."""
 
     @property
     def severity(self) -> int:
@@ -258,6 +262,14 @@ class OutlierAlarms(Struct, omit_defaults=True):
         site = under(latest, self.cases[sensor].latest.revision)
         return self.moves.evidence(sensor, self.courses.of[sensor], site, latest)
 
+    def take_history(self, sensor: int, samples: list[StoredSample], site: Site) -> None:
+        """Some of the readings that it has kept itself, in their order."""
+        if case := self.cases.get(sensor):
+            listed = case.alarm.raised + 1 - site.alarms.on_rounds
+            own = [each for each in samples if listed - LEAP_ROUNDS <= each.round < listed]
+            if own := [each for each in own[-VALUES:] if each.revision == own[-1].revision]:
+                case.fetched = case.fetched or sorted(own)[len(own) // 2]
+
     def far_apart(self, site: Site) -> Iterator[tuple[int, int]]:
         """The failed sensors that have a recent serious listing, each with its value in today's steps."""
         for sensor in sorted(self.cases):
@@ -350,7 +362,7 @@ class OutlierAlarms(Struct, omit_defaults=True):
                 is_astray = False
                 self.moves.excuse(sensor, spell[0].instant)
             elif serious:
-                is_astray = not _is_near_before(case, spell[-1], site)
+                is_astray = not _is_near_before(case, course, site)
             elif case.read > course.listings[-1].instant:
                 own = saved().get(sensor) if case.read == at.instant else None
                 is_astray = _is_joined(case, spell, own and own.distance, site)
@@ -485,13 +497,16 @@ def _lacked_twins(
     return bool(without(common(read, channel), union(*(chronology.read_at(each.instant) for each in spell))))
 
 
-def _is_near_before(case: OutlierCase, last: ListedReading, site: Site) -> bool:
-    if case.before is None or case.read <= last.instant:
+def _is_near_before(case: OutlierCase, course: Course, site: Site) -> bool:
+    """No verdict says that it was sound at its fetched value. So that counts only if it has moved there."""
+    last, latest, before = course.listings[-1], case.latest, case.before or case.fetched
+    if before is None or case.read <= last.instant:
         return False
-    sensor = case.alarm.sensor
-    then, now = (outlier_terms(sensor, under(site, each.revision)) for each in (case.before, case.latest))
-    gap = abs(now.level(case.latest.value) - then.level(case.before.value))
-    return now.is_like(then) and gap < SERIOUS * then.threshold
+    then, now = (outlier_terms(case.alarm.sensor, under(site, each.revision)) for each in (before, latest))
+    level, listed = now.level(latest.value), course.terms[last.revision]
+    has_left = listed.is_like(now) and abs(level - listed.level(last.value)) >= then.threshold
+    is_near = now.is_like(then) and abs(level - then.level(before.value)) < SERIOUS * then.threshold
+    return is_near and (case.before is not None or has_left)
 
 
 def _is_joined(case: OutlierCase, spell: list[ListedReading], distance: int | None, site: Site) -> bool:

@@ -17,6 +17,7 @@ from oddspan.protocol.wire import Fetched
 SNAPSHOT: Final = "snapshot-"
 HISTORY: Final = "history-"
 _PIECES: Final = "fetched-"
+FETCHED_HISTORIES: Final = _PIECES + HISTORY
 OPERATOR: Final = "operator"
 
 
