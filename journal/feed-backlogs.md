@@ -94,7 +94,7 @@ The telling `leap` holds rounds that are passed over against the truth. Like lat
 ## What stands in the way
 
 - **A file is copied into the spool before its end is read.** That goes at 150 MB a second at best, and a broker's queue comes only in its own order.
-- **A further header bars a tail** until the backlog has been read up to it, at about 3 MB a second.
+- **A further header that looks like a record bars a tail** until the backlog has been read up to it, at about 3 MB a second.
 - **A new spool reads the whole log before it judges,** and so does one after a restore.
 - **The table `late` keeps 100 bytes for each late verdict.** The log finds a late verdict only by its digest, and a forgotten round needs its verdicts. A bound needs an index by time at the stations.
 - **Judging still takes time for every sensor in each round:** 1.7 ms for eight gauges among 6,000.

@@ -6,6 +6,6 @@
 
 **Cause.** The search for a further header took any line without a time for one.
 
-**Fix and cost.** It asks the reader about such a line, which decides as it will in the line's turn. A remark that has a word of the header, such as `time set`, still counts as one.
+**Fix and cost.** It asks the reader about such a line, which decides as it will in the line's turn.
 
 **Test.** `test_a_live_overload_goes_before_its_own_backlog_though_that_has_a_remark`.

@@ -1,5 +1,6 @@
 """Live records go before backlogs, and the log ends up with the same readings. Slices are made small here."""
 
+import os
 from datetime import UTC, datetime
 from zoneinfo import ZoneInfo
 
@@ -216,7 +217,6 @@ def test_a_live_overload_goes_before_its_own_backlog_though_that_has_a_remark(ru
     assert unread_bytes(bench) > path.stat().st_size / 2
 
 
-@known_issue("a file's end is read early only if no unread line is a header")
 def test_a_live_overload_goes_before_its_own_backlog_though_that_has_a_further_header(running, path):
     bench, logger = running
     write(path, logger, PIER, range(PAST - 100))
@@ -224,8 +224,44 @@ def test_a_live_overload_goes_before_its_own_backlog_though_that_has_a_further_h
     write(path, logger, PIER, range(PAST - 100, PAST))
     write(path, logger, PIER, [PAST], 900)
     verdicts_before_the_overload(bench)
-    with symptom():
-        assert unread_bytes(bench) > path.stat().st_size / 2
+    assert unread_bytes(bench) > path.stat().st_size / 2
+
+
+@pytest.mark.parametrize("has_headers", [True, False])
+@pytest.mark.parametrize("rotations", [1, 40])
+def test_a_live_overload_goes_before_the_files_that_were_rotated_while_the_feed_was_down(
+    begin, path, rotations, has_headers
+):
+    bench, logger = begin(f"{path}*", more=LIMITS)
+    write(path, logger, range(8), [0])
+    bench.run()
+    bench.save()
+    bench.now_s += 30 * PAST
+    order = range(8)
+    for number, records in enumerate(np.array_split(np.arange(1, PAST), rotations)):
+        write(path, logger, order, records.tolist())
+        os.utime(path, (logger.start_s + 30 * records[-1],) * 2)
+        path.rename(f"{path}.{rotations - number}")
+        order = order[::-1] if has_headers else order
+        if not has_headers:
+            path.touch()
+    write(path, logger, order, [PAST], 900)
+    os.utime(path, (bench.now_s,) * 2)
+    bench.restart()
+    verdicts_before_the_overload(bench)
+    assert unread_bytes(bench) > 30 * PAST and values_of(bench.rounds[-1])[order[0]].value == 900
+    assert_all_saved(bench, logger, range(8), range(PAST))
+
+
+def test_a_live_overload_goes_before_its_backlog_though_a_few_lines_have_followed_it(running, path):
+    bench, logger = running
+    write(path, logger, PIER, range(PAST - 1))
+    write(path, logger, PIER, [PAST - 1], 900)
+    while bench.feed.gather(bench.now_s, at_once=True):
+        pass
+    write(path, logger, PIER, [PAST])
+    verdicts_before_the_overload(bench)
+    assert unread_bytes(bench) > path.stat().st_size / 2
 
 
 def test_a_line_stays_behind_a_further_header_that_has_no_word_of_the_one_before(running, path):

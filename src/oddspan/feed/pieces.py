@@ -7,6 +7,7 @@
 """
 
 import codecs
+import logging
 import re
 import sqlite3
 import time
@@ -39,6 +40,7 @@ from oddspan.feed.queues import Queued
 from oddspan.feed.repeated_hour import AutumnHours, Passage
 from oddspan.feed.revision_intervals import RevisionIntervals
 from oddspan.feed.rosters import LiveRoster
+from oddspan.feed.skim import Skimmer
 from oddspan.feed.sources import Wiring
 from oddspan.feed.spool import FILE_ROWS, MESSAGE, Layer, Piece
 from oddspan.feed.text import A_STAMP, lines_of
@@ -47,6 +49,8 @@ from oddspan.readings.temperatures import reworded
 from oddspan.readings.text import decoded, shown
 from oddspan.readings.times import SECOND_US
 from oddspan.settings.schema import JSON_FORMATS, Declaration, as_toml, how_to_add, how_to_set
+
+log = logging.getLogger(__name__)
 
 TIDY_S: Final = 600.0
 BEHIND_US: Final = 1800 * SECOND_US
@@ -139,23 +143,26 @@ class PieceReader:
         """The columns of the latest tables that are no sensors', and are held alone."""
         return [*{name: None for layout in self._pins.layouts.values() for name in layout.spare_names}]
 
-    def heads_of(self, piece: Piece) -> list[Head | str]:
-        """Of a table's next piece, for each source that reads it."""
-        try:
-            return [self._heads.at(own, own.row, []).head for own in self._pins.claims.copies(piece)]
-        except Exception as error:
-            return [_fault_of(error).cause]
+    def skimmer(self) -> Callable[[Piece], bool]:
+        """For one step. It says whether a file's later pieces may be read before that one."""
+        skimmer = Skimmer(self._heads, self._tables, self._decoded)
 
-    def has_header(self, piece: Piece, lines: list[bytes]) -> bool:
-        """Whether any of these lines, which are no records, would end the head of a table's next piece."""
-        try:
-            for own, head in zip(self._pins.claims.copies(piece), self.heads_of(piece), strict=True):
-                texts = self._decoded(_Part(own, self._pins.declared(own), lines))
-                if isinstance(head, str) or any(self._heads.is_header(head, each) for each in texts):
-                    return True
-        except Exception as error:
-            return bool(_fault_of(error))
-        return False
+        def passes(piece: Piece) -> bool:
+            try:
+                return skimmer.passes(piece)
+            except Exception as error:
+                log.debug("%s is read in its order: %s", piece.origin, _fault_of(error).cause)
+                return False
+
+        return passes
+
+    def _tables(self, piece: Piece) -> list[Piece]:
+        return [own for own in self._pins.claims.copies(piece) if not self._is_json(own)]
+
+    def _is_json(self, piece: Piece) -> bool:
+        """Of a file's."""
+        declared = self._pins.declared(piece)
+        return declared.format in JSON_FORMATS if declared else bool(_OF_JSON.match(piece.origin))
 
     def read(
         self, pieces: list[Queued], stage: Stage, overtakes: bool, now_us: int, is_sure: bool
@@ -238,22 +245,22 @@ class PieceReader:
         if not self._is_again:
             self._held.forget_unended(piece.stream, piece.unended or piece.row)
         lines = piece.body.splitlines(True)
-        if declared.format in JSON_FORMATS if declared else _OF_JSON.match(piece.origin):
+        if self._is_json(piece):
             own = ((row, line) for row, line in enumerate(lines, piece.row) if line.strip())
             return [_Part(piece._replace(row=row, body=line), declared) for row, line in own]
         return [_Part(piece, declared, lines)]
 
-    def _encoding(self, part: _Part) -> str | None:
-        return (part.declared.stated if part.declared else self._pins.proposer(part.piece).usual).encoding
+    def _encoding(self, piece: Piece) -> str | None:
+        declared = self._pins.declared(piece)
+        return (declared.stated if declared else self._pins.proposer(piece).usual).encoding
 
-    def _decoded(self, part: _Part) -> list[str]:
-        encoding = None if part.piece.body.startswith(codecs.BOM_UTF8) else self._encoding(part)
-        return [
-            line.decode(encoding or "utf-8", "replace").removeprefix("\ufeff") for line in part.lines or ()
-        ]
+    def _decoded(self, piece: Piece) -> list[str]:
+        encoding = None if piece.body.startswith(codecs.BOM_UTF8) else self._encoding(piece)
+        lines = piece.body.splitlines(True)
+        return [line.decode(encoding or "utf-8", "replace").removeprefix("\ufeff") for line in lines]
 
     def _file(self, part: _Part) -> None:
-        piece, lines = part.piece, self._decoded(part)
+        piece, lines = part.piece, self._decoded(part.piece)
         if lines and lines[-1] and not lines[-1].endswith(("\r", "\n")):
             row = piece.row + len(lines) - 1  # 0.4.1 kept some lines above an unended one, which were read.
             if not (part.declared and part.declared.whole_files):
@@ -266,7 +273,7 @@ class PieceReader:
     def _message(self, part: _Part) -> None:
         _require_source(part)
         # A program in C may send its string's end along.
-        text = decoded(part.piece.body, self._encoding(part)).rstrip("\0\r\n")
+        text = decoded(part.piece.body, self._encoding(part.piece)).rstrip("\0\r\n")
         if not text.strip():
             return
         if (

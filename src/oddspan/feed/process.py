@@ -121,12 +121,7 @@ class Feed:
         self._gathering: list[FileSources | MqttSource] = []
         """Those that have more to give at once."""
         self._unread = Unread.NOTHING
-        self._tails = Tails(
-            spool.db,
-            lambda: self._rounds.cells.begin_tail(),
-            lambda piece: self._pieces.heads_of(piece),
-            lambda piece, lines: self._pieces.has_header(piece, lines),
-        )
+        self._tails = Tails(spool.db, lambda: self._rounds.cells.begin_tail())
 
     @property
     def _sources(self) -> list[FileSources | MqttSource]:
@@ -297,7 +292,7 @@ class Feed:
         with _uncollected(), self._spool.transaction():
             self.is_behind = (held := queues.held_portion(db)).has_more
             self._read(held, Stage.AGAIN, now_s)
-            if tails := [] if is_copying else self._tails.pieces():
+            if tails := [] if is_copying else self._tails.pieces(self._pieces.skimmer()):
                 self._read(queues.Portion(tails), Stage.NEW, now_s, overtakes=True, is_a_tail=True)
             *unfinished, rest = queues.new_portions(db, COPYING_SHARE if is_copying else 1)
             for portion in unfinished:
