@@ -4,7 +4,8 @@ It holds each record against the limits itself, and compares that with the log.
 
 1. A round's verdicts list a sensor beyond a limit just if one of its records of that round was.
 2. They do so in the step that reads the first such record of a channel and a limit, unless that sensor had
-   been beyond in the round before. Otherwise they do so within the usual wait.
+   been beyond in the round before. Otherwise they do so within the usual wait. If a delivery takes several
+   steps, the first such record is whichever the feed reads first.
 3. The peak of each unbroken run of such rounds is in the log, and each value there is a record's.
 4. No round has many verdicts, however fast its loggers are.
 """
@@ -118,10 +119,15 @@ class LimitTrial:
                 for number, logger in enumerate(self._loggers):
                     path, is_last = home / f"{number}.csv", now_s >= ROUNDS * ROUND_S
                     new |= dict.fromkeys(self._deliver(logger, path, before_s, now_s, is_last))
-                self._expect([*new], now_s)
+                urgent = self._expect([*new], now_s)
+                bench.step()
+                is_sliced = bench.has_unread
                 bench.run()
                 bench.save()
                 listed = self._listed(bench)
+                for key in urgent if is_sliced else ():
+                    if any(self._kind(each) == self._kind(key) for each in listed & urgent):
+                        self._due_s[key] = _usual_s(key[0], now_s)
                 late = [key for key, due_s in self._due_s.items() if due_s <= now_s and key not in listed]
                 assert not late, f"at {now_s} s, no verdict lists {late}"
                 if (chance := draw.random()) < 0.01:
@@ -136,17 +142,19 @@ class LimitTrial:
             self._check(bench)
             return [each for each, _ in bench.saved]
 
-    def _expect(self, new, now_s):
-        def kind(key):
-            return key[0], self._channels[key[1]], key[2]
+    def _kind(self, key):
+        return key[0], self._channels[key[1]], key[2]
 
-        earlier = {*map(kind, self._due_s)}
-        for place, name, limit in new:
+    def _expect(self, new, now_s):
+        """Returns those that are due at once."""
+        earlier, urgent = {*map(self._kind, self._due_s)}, set()
+        for key in new:
+            place, name, limit = key
             stands = any(limit in _passed(value) for value in self._values.get((place - 1, name), ()))
-            is_urgent = not stands and kind((place, name, limit)) not in earlier
-            self._due_s[place, name, limit] = (
-                now_s if is_urgent else max(now_s, place * ROUND_S) + USUAL_S + 5
-            )
+            if not stands and self._kind(key) not in earlier:
+                urgent.add(key)
+            self._due_s[key] = now_s if key in urgent else _usual_s(place, now_s)
+        return urgent
 
     def _listed(self, bench):
         return {
@@ -175,6 +183,10 @@ class LimitTrial:
                     assert not is_beyond or max(true) == max(shown), f"the peak of {keys} is missing"
         place, count = Counter(_place(each) for each, _ in bench.saved).most_common(1)[0]
         assert count <= MOST_VERDICTS, f"round {place} has {count} verdicts"
+
+
+def _usual_s(place, now_s):
+    return max(now_s, place * ROUND_S) + USUAL_S + 5
 
 
 def _passed(value):

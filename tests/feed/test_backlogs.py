@@ -160,6 +160,49 @@ def test_a_live_overload_waits_for_none_of_the_rounds_of_a_stopped_feed(begin, p
     assert readings(bench.rounds[-1]) == logger.values(PAST + 6)[:4]
 
 
+@pytest.mark.parametrize("since", [0, 1], ids=["since before the stop", "since the stop"])
+def test_a_live_overload_waits_for_no_backlog_though_another_gauge_stands_beyond_its_limit(
+    begin, path, since
+):
+    bench, logger = begin(path.parent, more=LIMITS)
+    write(path.with_name("live.csv"), logger, LIVE, [0])
+    write(path, logger, PIER, [0], None if since else 950)
+    bench.run()
+    bench.save()
+    bench.now_s += 30 * PAST
+    write(path.with_name("live.csv"), logger, LIVE, range(1, PAST))
+    write(path.with_name("live.csv"), logger, LIVE, [PAST], 900)
+    write(path, logger, PIER, range(1, PAST + 1), 950)
+    bench.restart()
+    assert verdicts_before_the_overload(bench)[0] < 10
+
+
+def test_a_live_overload_waits_for_no_backlog_in_which_its_gauge_s_last_one_has_ended(begin, path):
+    bench, logger = begin(more=LIMITS)
+    write(path, logger, range(8), [0], 950)
+    bench.run()
+    bench.save()
+    bench.now_s += 30 * PAST
+    write(path, logger, range(8), range(1, PAST))
+    write(path, logger, range(8), [PAST], 900)
+    bench.restart()
+    assert verdicts_before_the_overload(bench)[0] == 0
+
+
+def test_a_short_backlog_that_ends_in_a_live_overload_makes_rounds(begin, path, monkeypatch):
+    monkeypatch.setattr(files, "STEP_BYTES", 80_000)
+    monkeypatch.setattr(rounds, "LEAP_ROUNDS", 200)
+    bench, logger = begin(more=LIMITS)
+    write(path, logger, range(8), [0])
+    bench.run()
+    bench.save()
+    bench.now_s += 30 * 190
+    write(path, logger, range(8), range(1, 190))
+    write(path, logger, range(8), [190], 900)
+    assert verdicts_before_the_overload(bench)[1] <= 2 * queues.SHORT_SLICES
+    assert [each.covered for each in bench.rounds] == [8] * 191 and not bench.late
+
+
 def test_a_first_backlog_that_ends_in_a_live_overload_begins_the_log_with_that(begin, path):
     bench, logger = begin(at=PAST, more=LIMITS)
     write(path, logger, range(8), range(PAST))

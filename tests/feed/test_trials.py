@@ -98,7 +98,7 @@ def test_each_record_is_judged_once_or_held_though_every_backlog_takes_many_slic
         trial_of(seed, tmp_path).play()
 
 
-@pytest.mark.parametrize("seed", [2, 15])
+@pytest.mark.parametrize("seed", [2, 15, 69])
 def test_each_overload_is_listed_in_time_though_every_delivery_takes_many_slices(tmp_path, seed):
     with small_slices(seed):
         LimitTrial(seed, tmp_path).play()

@@ -64,9 +64,14 @@ class LimitWatch:
                     self._due_s.setdefault(place, since_s + self._usual_s)
         return sorted(x for x, due_s in self._due_s.items() if x in places and due_s <= now_s)
 
-    def kinds(self, place: int) -> set[_Kind]:
-        """Of the limits that any of that round's records passes."""
-        return self._kinds(place, self._passed(self._cells.load(place)))
+    def passed(self, place: int) -> Passed:
+        """By any of that round's records."""
+        return self._passed(self._cells.load(place))
+
+    def within(self, place: int) -> Passed:
+        """The limits within which that round shows each sensor. It shows none without a reading."""
+        this = self._cells.load(place)
+        return np.asarray(~self._passed(this) & ~np.isnan(this.cells["value"][:, 0]))
 
     def _kinds(self, place: int, passed: Passed) -> set[_Kind]:
         sides, limits, columns = np.nonzero(passed)

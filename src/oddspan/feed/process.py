@@ -226,7 +226,9 @@ class Feed:
 
     def _revise(self, history: History, now_s: float) -> None:
         if not self._digest:
-            self._rounds = Rounds(self._spool, self.notices, now_s, self._ways_to_miss)
+            self._rounds = Rounds(
+                self._spool, self.notices, now_s, self._ways_to_miss, self._has_long_backlog
+            )
         self.notices.forget()
         self._digest = history.digests[-1]
         state = self._spool.state
@@ -264,6 +266,9 @@ class Feed:
         broker = "the broker loses messages if it crashes, or if its queue is full"
         rotation = "if a rotated file has them, give it to the feed by its name"
         return [broker] * bool(self._brokers) + [rotation] * self._files.was_rotated
+
+    def _has_long_backlog(self) -> bool:
+        return bool(self._gathering) or self.is_behind or queues.are_long(self._spool.db)
 
     def _lacks_warmth(self) -> bool:
         return not (self._options.temperatures or self._files.has_temperatures)

@@ -13,6 +13,8 @@ from oddspan.feed.held import Stage
 from oddspan.feed.spool import Piece
 
 STEP_BYTES: Final = {Stage.NEW: 1 << 20, Stage.AGAIN: 1 << 16}
+SHORT_SLICES: Final = 8
+"""So many are read in about three seconds."""
 LINE_BYTES: Final = 64
 """A line counts for so many more, as each may be a round of its own."""
 _FIELDS: Final = f"id, read_us, cause, lines, {', '.join(Piece._fields)}"
@@ -48,6 +50,11 @@ def new_portions(db: sqlite3.Connection, share: float = 1) -> list[Portion]:
         else:
             rest += own.pieces
     return [*portions, Portion(sorted(rest))]
+
+
+def are_long(db: sqlite3.Connection) -> bool:
+    """All the queues together."""
+    return portion(db, f"FROM pieces {UNREAD}", (), SHORT_SLICES * STEP_BYTES[Stage.NEW]).has_more
 
 
 def held_portion(db: sqlite3.Connection) -> Portion:

@@ -13,8 +13,8 @@
 6. Live work goes first. The next rounds come before all others, and then the late ones that lie just before
    them. Older ones wait until no backlog is unread, as it may have more for them.
 7. So do the next rounds, if the backlog has reached them. Only a live overload ends that wait. If many rounds
-   wait before its own, or any that may be wholly unread, they are passed over as a gap, and give late
-   verdicts. That is spared if the last round, or the first of those, passes the same limits.
+   wait before its own, or any that may lie in a long unread backlog, they are passed over as a gap, and give
+   late verdicts. That is spared if it stands, and the last round or the first of those shows it already.
 """
 
 import math
@@ -70,10 +70,18 @@ class Unread(IntEnum):
 
 
 class Rounds:
-    """`ways_to_miss` says how records may have got lost while the feed was away."""
+    """`ways_to_miss` says how records may have got lost while the feed was away.
+
+    `is_long` says whether all that is unread may take over a few seconds.
+    """
 
     def __init__(
-        self, spool: FeedSpool, notices: Notices, now_s: float, ways_to_miss: Callable[[], list[str]]
+        self,
+        spool: FeedSpool,
+        notices: Notices,
+        now_s: float,
+        ways_to_miss: Callable[[], list[str]],
+        is_long: Callable[[], bool],
     ) -> None:
         self._spool, self._state, self._notices = spool, spool.state, notices
         self.cells = RoundRecords(spool, notices, now_s)
@@ -82,6 +90,7 @@ class Rounds:
         self._unlisted = Unlisted(spool, self.cells, notices)
         self._lateness = self.cells.lateness
         self._ways_to_miss = ways_to_miss
+        self._is_long = is_long
         self._left_at = spool.state.head
         """The head at its start, until it has judged the rounds of its absence."""
         self._gaps: list[int] = []
@@ -175,18 +184,23 @@ class Rounds:
         if (gap := self._unread_gap(self._state.head or first, most)) == sys.maxsize and not far:
             return range(head, sys.maxsize)
         far, stop = (first + most, head) if is_held else (far or gap, gap)
-        far = min(far, gap)
         now = (round(self._now_s * SECOND_US) - self.cells.time_us(0)) // self.cells.round_us
         overloads = self._limits.due(
             range(max(now - self._live_rounds, head), sys.maxsize), self._now_s, size
         )
+        if overloads and not self._is_long():  # Those that lie soon behind a short backlog wait for that.
+            overloads = [
+                place for place in overloads if not gap <= place < (self._state.head or first) + most
+            ]
+        far = min(far, gap)
         stop = max([stop, *(place + 1 for place in overloads if place < far)])
         if held_up := [place for place in overloads if place >= far][-size:]:
-            shown, coming = self._limits.kinds(head - 1), self._limits.kinds(min(first, gap))
+            shown, coming = self._limits.passed(head - 1), self._limits.passed(min(first, gap))
             for place in reversed(held_up):
-                if (kinds := self._limits.kinds(place) - shown) - coming:
+                passed = self._limits.passed(place)
+                if (passed & (self._limits.within(place - 1) | ~(shown | coming))).any():
                     return range(place, place + 1)
-                if kinds:  # The first rounds raise the same alarm.
+                if (passed & ~shown).any():  # The first rounds raise the same alarm.
                     stop = max(stop, first + self._site.alarms.on_rounds)
         return range(head, min(stop, gap))
 
