@@ -7,7 +7,7 @@ from zoneinfo import ZoneInfo
 import numpy as np
 import pytest
 
-from harness.feeds import Logger, append, readings
+from harness.feeds import Logger, append, readings, wired_site
 from harness.known import known_issue, symptom
 from oddspan.feed import files, queues, rounds, tails, text
 from oddspan.feed.held import Stage
@@ -201,6 +201,49 @@ def test_a_short_backlog_that_ends_in_a_live_overload_makes_rounds(begin, path, 
     write(path, logger, range(8), [190], 900)
     assert verdicts_before_the_overload(bench)[1] <= 2 * queues.SHORT_SLICES
     assert [each.covered for each in bench.rounds] == [8] * 191 and not bench.late
+
+
+@pytest.mark.parametrize("zeros", [[100], [100, 200]])
+def test_a_new_spool_gives_the_rounds_of_a_gap_the_zeros_of_their_own_times(begin, path, tmp_path, zeros):
+    bench, logger = begin(path.parent, more=LIMITS)
+    write(path.with_name("live.csv"), logger, LIVE, [0])
+    bench.run(16)
+    bench.save()
+    for zero in zeros:
+        bench.now_s += 30 * 400
+        bench.revise(wired_site(tmp_path / "revised", more=LIMITS, columns={"zero": zero}), dated=True)
+    bench.now_s = logger.start_s + 30 * 1200
+    write(path.with_name("live.csv"), logger, LIVE, [1200])
+    bench.run(16)
+    bench.save()
+    bench.lose_folder()
+    write(path, logger, PIER, records := [400, 401, 800, 801])
+    found = [logger.values(n)[4] - readings(x)[0] for n, x in zip(records, bench.run(70), strict=True)]
+    assert found == [0, 100, 100, zeros[-1]]
+
+
+def test_messages_that_a_tail_has_had_held_keep_their_hours_of_autumn(begin, tmp_path):
+    start_s, berlin = datetime(2027, 10, 30, 22, tzinfo=UTC).timestamp(), ZoneInfo("Europe/Berlin")
+    source = '[sources.pier]\ntopic = "mqtt://broker/#"\ntime_zone = "Europe/Berlin"\ntime_column = "{}"'
+    bench, _ = begin(at=500, start_s=start_s, more=source.format("Zeit"), connects=False)
+    times = (datetime.fromtimestamp(start_s + 30 * n, berlin) for n in range(450))
+    bench.hear(*(("pier", f"time,H1\n{at:%F %T},{n}\n") for n, at in enumerate(times)))
+    assert bench.run() == []
+    bench.revise(wired_site(tmp_path / "revised", more=source.format("time")))
+    found = {(each.time_ms / 1000 - start_s) / 30: readings(each) for each in bench.run(70)}
+    assert found == {n: [n] for n in range(450)}
+
+
+def test_a_repeat_of_a_line_that_lay_ahead_stays_held_though_a_revision_adds_its_sensor(
+    begin, tmp_path, monkeypatch
+):
+    monkeypatch.setitem(queues.STEP_BYTES, Stage.AGAIN, 1)
+    bench, logger = begin()
+    bench.hear(("pier", "no record"), false := ("pier", f"time,H1,H9\n{logger.stamp(20)},333,333\n"))
+    assert bench.run(600) == []
+    bench.revise(wired_site(tmp_path / "revised", 9))
+    bench.hear(false)
+    assert bench.run(70) == [] and "release them" in bench.warning
 
 
 def test_a_first_backlog_that_ends_in_a_live_overload_begins_the_log_with_that(begin, path):

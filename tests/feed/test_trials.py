@@ -92,7 +92,9 @@ def test_each_record_of_loggers_whose_files_have_one_name_is_judged_once_or_held
     Trial(seed, tmp_path, turns=True, namesakes=True).play()
 
 
-@pytest.mark.parametrize("seed", [19, 22, 29, 41, 58, 68, 69, 118, 292, 8082])
+@pytest.mark.parametrize(
+    "seed", [19, 22, 29, 41, 58, 68, 69, 118, 292, 8082, 310000054, 310000432, 310000614]
+)
 def test_each_record_is_judged_once_or_held_though_every_backlog_takes_many_slices(tmp_path, seed):
     with small_slices(seed):
         trial_of(seed, tmp_path).play()

@@ -20,6 +20,7 @@ AHEAD_US: Final = 300 * SECOND_US
 """A logger's clock may be so far ahead. One record from further on would make all that follow late."""
 _AHEAD: Final = f"lies ahead of this machine's clock; set the logger's clock, or {how_to_set('time_zone')}"
 _REPEAT: Final = "has the very values that came when it lay ahead; if they are true, release them"
+WAITS: Final = "waits for earlier lines that are read again"
 
 Ints = NDArray[np.int64]
 
@@ -40,6 +41,8 @@ class AheadRecords(NamedTuple):
     came_us: int
     is_again: bool
     is_released: bool
+    overtakes: bool
+    """Earlier lines are yet to be read, or read again with the sensors that a revision has added."""
 
     def unfit(
         self,
@@ -67,7 +70,9 @@ class AheadRecords(NamedTuple):
             parts = zip(own.tolist(), np.split(keys[new], starts[1:]), strict=True)
             rows = ((time_us, layer, self.came_us, part.tobytes()) for time_us, part in parts)
             self.db.executemany(f"INSERT INTO ahead VALUES (?, ?, ?, ?, {Remembered.HELD})", rows)
-        found = {}
+        found: dict[int, str] = {}
+        for line in lines[valued & is_known & ~ahead].tolist() if self.overtakes else ():
+            found[line] = WAITS
         for chosen, cause in (repeats, _REPEAT), (ahead, _AHEAD):
             for line, time_us in dict(
                 zip(lines[chosen].tolist(), times[chosen].tolist(), strict=True)

@@ -4,6 +4,8 @@ So does any after a restore. The feed judges nothing meanwhile. Afterwards it go
 round, and judges all that it has and the log lacks.
 """
 
+from collections.abc import Iterator
+
 import numpy as np
 
 from oddspan.feed.cells import RoundRecords
@@ -40,10 +42,13 @@ def take(spool: FeedSpool, cells: RoundRecords, history: History, page: LogPage,
     for entry in *page.rounds, *page.late:
         if entry.time_ms is not None:
             _cover(spool, cells, history, entry, _place(cells, entry.time_ms))
+    if not state.reached:  # Otherwise it knows them, also for the rounds that the log has lost.
+        (head,) = db.execute("SELECT coalesce(max(origin + tick) + 1, 0) FROM clocks").fetchone()
+        state.intervals = _with_intervals(
+            state.intervals if page.asked[0] else [], head, cells, history, page
+        )
     for entry in {each.name.clock: each for each in page.rounds if each.time_ms}.values():
         spool.note_round(entry.name, _place(cells, entry.time_ms or 0))
-    if not state.reached:  # Otherwise it knows them, also for the rounds that the log has lost.
-        state.intervals = _with_intervals(state.intervals if page.asked[0] else [], cells, history, page)
     for entry in page.rounds[-1:]:
         # No round may follow it under an earlier revision.
         place, digests = _place(cells, entry.time_ms or 0), [digest for _, digest in state.intervals]
@@ -62,7 +67,7 @@ def take(spool: FeedSpool, cells: RoundRecords, history: History, page: LogPage,
 def _add_inherited(spool: FeedSpool, cells: RoundRecords, history: History, head: int) -> None:
     """The last revision interval of 0.4.0, if the log has lost all its rounds."""
     saved_ms, digest = spool.recall("last saved", tuple[int, bytes]) or (0, b"")
-    place = (1000 * saved_ms - cells.time_us(0)) // cells.round_us + 1
+    place = cells.place_after(saved_ms)
     earlier = history.digests[: history.digests.index(digest)] if digest in history.digests else ()
     if spool.state.intervals and spool.state.intervals[-1][1] in earlier:
         spool.state.intervals.append((max(place, head), digest))
@@ -95,14 +100,30 @@ def _cover(spool: FeedSpool, cells: RoundRecords, history: History, entry: LogEn
 
 
 def _with_intervals(
-    intervals: list[RevisionInterval], cells: RoundRecords, history: History, page: LogPage
+    intervals: list[RevisionInterval], head: int, cells: RoundRecords, history: History, page: LogPage
 ) -> list[RevisionInterval]:
-    for entry in page.rounds:
-        digest = _digest(history, entry)
-        if entry.time_ms is not None and (not intervals or intervals[-1][1] != digest):
-            place = _place(cells, entry.time_ms)
-            intervals = [*(each for each in intervals if each[0] < place), (place, digest)]
+    """`head` follows the rounds before this page. Amid a gap in those, a revision begins by its own time."""
+    for entry in (each for each in page.rounds if each.time_ms is not None):
+        digest, place = _digest(history, entry), _place(cells, entry.time_ms or 0)
+        if not intervals or intervals[-1][1] != digest:
+            known = [each for each in intervals[-1:] if each[1] in history.digests and head < place]
+            first = history.digests.index(known[0][1]) + 1 if known else len(history.digests)
+            numbers = range(first, history.digests.index(digest) + 1)
+            begun = [*_amid_a_gap(range(head, place), numbers, cells, history)][::-1] or [(place, digest)]
+            intervals = [*(each for each in intervals if each[0] < begun[0][0]), *begun]
+        head = place + 1
     return intervals
+
+
+def _amid_a_gap(
+    gap: range, numbers: range, cells: RoundRecords, history: History
+) -> Iterator[RevisionInterval]:
+    """The last revision first. One without a time begins with the next."""
+    place = gap.stop
+    for number in reversed(numbers):
+        if saved_ms := history.revisions[number].saved_ms:
+            place = max(min(cells.place_after(saved_ms), place), gap.start)
+        yield place, history.digests[number]
 
 
 def _end(spool: FeedSpool, cells: RoundRecords, last: Saved | None) -> None:

@@ -200,6 +200,9 @@ class RoundRecords:
     def time_us(self, place: int) -> int:
         return (self._state.phase_us or 0) + place * self.round_us
 
+    def place_after(self, time_ms: int) -> int:
+        return (1000 * time_ms - self.time_us(0)) // self.round_us + 1
+
     def begin_tail(self) -> None:
         self._last_us[1] = 0
         rivals.begin_tail(self._spool.db)

@@ -23,7 +23,7 @@ from typing import Final
 from msgspec import msgpack
 
 from oddspan.errors import UserError
-from oddspan.feed.ahead import AHEAD_US, AheadRecords
+from oddspan.feed.ahead import AHEAD_US, WAITS, AheadRecords
 from oddspan.feed.claims import claim_of
 from oddspan.feed.devices import Devices
 from oddspan.feed.habits import Habits, Loggers, source_of
@@ -70,7 +70,6 @@ _ABORTED: Final = (
     " if it is whole, release it with `oddspan held`"
 )
 _ORPHANED: Final = "this came for [sources.{}], which the site no longer has; declare that again to read it"
-_WAITS: Final = "this time is near the end of summer time, and waits for earlier lines that are read again"
 
 
 @dataclass
@@ -169,13 +168,13 @@ class PieceReader:
     ) -> tuple[list[SourcedRecords], bool]:
         """Their records, and whether they have made held lines readable. Store them in the same transaction.
 
-        `overtakes` says whether earlier lines of their sensors may be unread. A piece whose sense may depend
-        on those then stays, and is read again in its turn. Unless this machine's clock `is_sure`, it does not
-        settle when a piece came.
+        `overtakes` says whether earlier lines of their sensors may be unread. A piece with a line that is
+        not taken then stays, and is read again in its turn, so lines are held in their order. Unless this
+        machine's clock `is_sure`, it does not settle when a piece came.
         """
         by_time = defaultdict[tuple[int | None, bool, bool], list[Queued]](list)
         for each in pieces:
-            is_again = stage == Stage.AGAIN and _WAITS not in each.cause
+            is_again = stage == Stage.AGAIN and WAITS not in each.cause
             by_time[each.came_us, is_again, each.piece.released].append(each)
             if each.cause:
                 self._held.count(each.cause, -each.lines)
@@ -217,22 +216,18 @@ class PieceReader:
             except Exception as error:
                 part.lines, part.shape, part.faults = None, "none", {part.piece.row: _fault_of(error)}
         deliveries, faults = self._intake.finish(
-            AheadRecords(self._db, self._came_us, self._is_again, pieces[0].piece.released)
+            AheadRecords(self._db, self._came_us, self._is_again, pieces[0].piece.released, self._overtakes)
         )
         for line, fault in faults:
             part, row = self._places[line]
             part.add(row, fault)
-        stay = (
-            {key for key, part in parts if any(x.cause == _WAITS for x in part.faults.values())}
-            if may_stay
-            else ()
-        )
+        stay = {key for key, part in parts if part.faults and may_stay}
         self._remove(each for each in pieces if may_stay and each.key not in stay)
         for key, part in parts:
             if part.faults and key not in stay and not self._is_ignored(part):
                 for piece, cause, count in self._left_of(part):
                     self._held.add(
-                        piece, cause, count, came_us, Stage.AGAIN if _WAITS in cause else Stage.HELD
+                        piece, cause, count, came_us, Stage.AGAIN if WAITS in cause else Stage.HELD
                     )
         return deliveries
 
@@ -410,7 +405,7 @@ class PieceReader:
         (time_us, second_us, is_zoned, nears_autumn) = layout.moment(cells, self._came_us, habits)
         found = None
         if nears_autumn and self._overtakes:
-            raise UserError(_WAITS)
+            raise UserError(WAITS)
         try:
             found = layout.row(cells, habits, part.columns)
         finally:  # A line that is held keeps the hour that its neighbours show.
@@ -446,7 +441,7 @@ class PieceReader:
         for sensor in (self._roster.names[x.bearers[-1]] for x in found.outlets if x.layer == Layer.READINGS):
             if self._may_stay:  # Devices are noted only in the order of their records.
                 if not self._devices.is_alone(sensor, device):
-                    raise UserError(_WAITS)
+                    raise UserError(WAITS)
             elif other := self._devices.namesake(sensor, device, time_us, stated.ignore or ()):
                 cause = f"the devices {' and '.join(sorted([device, other]))} both send as {sensor}"
                 cure = f"for the one that is not this site's, {how_to_add(stated, ignore=['ITS EUI'])}"

@@ -174,7 +174,7 @@ class RevisionIntervals:
             # Whatever a station's clock says, it was saved before the next, and before the feed heard of it.
             saved_ms = min(self._saved_ms[number], latest_ms)
             latest_ms = saved_ms or latest_ms
-            place = (1000 * saved_ms - self._cells.time_us(0)) // self._cells.round_us + 1
+            place = self._cells.place_after(saved_ms)
             places.append(min(place, starts.get(self.digests[number], place)))
         for number, place in zip(numbers, reversed(places), strict=True):
             if place < first and self.digests[number] not in starts:

@@ -1,0 +1,11 @@
+# A new spool gave the rounds of a gap the old zero
+
+**Found by** the feed's seeded trials.
+
+**How it showed.** A zero was revised amid a gap in the log's rounds, as after a long stop or where an overload had passed over a backlog. The feed then lost its folder. Late records from after the revision were judged under the old zero.
+
+**Cause.** A new spool let each revision begin with the first round that the log has under it.
+
+**Fix and cost.** Amid a gap, a revision begins by the time at which it was saved, as it did for the spool that was lost. That costs nothing.
+
+**Test.** `test_a_new_spool_gives_the_rounds_of_a_gap_the_zeros_of_their_own_times`.
