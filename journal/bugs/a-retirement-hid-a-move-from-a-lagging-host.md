@@ -6,6 +6,6 @@
 
 **Cause.** The digest listed the ranges of the sensors in use, without their numbers.
 
-**Fix and cost.** It goes by number. A retired sensor counts as one of the first channel, so a host that misses a retirement from a channel with another range is still not heard. That is a known issue.
+**Fix and cost.** It goes by number. A retired sensor keeps the range that it last had. At first it counted as one of the first channel, so a host that had missed a retirement from a channel with another range was not heard.
 
 **Tests.** `test_a_retirement_hides_no_move_into_a_channel_with_a_range`, `test_a_host_that_has_missed_only_a_retirement_is_still_heard`.

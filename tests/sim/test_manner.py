@@ -2,7 +2,6 @@
 
 import pytest
 
-from harness.known import cases, known_issue, symptom
 from harness.sites import with_cells
 from harness.web.fake import Log
 from harness.web.helpers import small_site, without
@@ -26,11 +25,8 @@ def test_a_retirement_hides_no_move_into_a_channel_with_a_range(log):
     assert _manner(log.site) != before
 
 
-@pytest.mark.parametrize(
-    "name", cases(["S1", "S26"], known_issue("a retired sensor counts as in channel 0"), "S26")
-)
+@pytest.mark.parametrize("name", ["S1", "S26"])
 def test_a_host_that_has_missed_only_a_retirement_is_still_heard(log, name):
     before = _manner(log.site)
     log.edit(**without(name))
-    with symptom():
-        assert _manner(log.site) == before
+    assert _manner(log.site) == before

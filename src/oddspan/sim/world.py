@@ -72,8 +72,13 @@ def _manner(site: Site) -> str:
     """A sensor's value is sifted by its channel on its own host, whichever letter the sensor has had."""
     nodes = site.typical_nodes() if site.settings.bridge else np.arange(site.sensors)  # Also the retired.
     ranges = sorted({each.range for each in site.channels if each.range})
-    places = [1 + ranges.index(each.range) if each.range else 0 for each in site.channels]
-    sifted = np.array([*places, RELAY], np.int8)[site.channels_of(nodes[nodes < site.sensors])]
+    sensors = nodes[nodes < site.sensors]
+    sifted, earlier, unplaced = np.zeros(len(sensors), np.int8), site, np.arange(len(sensors))
+    while len(unplaced):  # A retired sensor keeps its range, or its host would differ for having missed that.
+        places = [1 + ranges.index(each.range) if each.range in ranges else 0 for each in earlier.channels]
+        sifted[unplaced] = np.array([*places, RELAY], np.int8)[earlier.channels_of(sensors[unplaced])]
+        unplaced = unplaced[~earlier.in_use(sensors[unplaced]) & bool(earlier.previous)]
+        earlier = earlier.previous or earlier
     digest = hashlib.sha256(sifted.tobytes().rstrip(b"\0")).hexdigest()
     return ascii((site.gauges.manner if site.gauges else "", site.settings.bridge, ranges, digest))
 
