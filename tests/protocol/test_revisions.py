@@ -90,7 +90,7 @@ def test_a_leader_whose_disk_hangs_takes_nothing_away(site, monkeypatch, busy_s,
         status=ReplicaStatus("a", pair=("a", "b"), duty=Lease(3, 0)),
         reader=SimpleNamespace(note=lambda _: None),
         submit=None,
-        set_gateways=lambda count, unplayed: None,
+        set_gateways=lambda *_: None,
         receipts=SimpleNamespace(offer=None),
     )
     known = SimpleNamespace(tend=lambda *_: log, behind=False)
@@ -116,7 +116,7 @@ def test_a_leader_that_cannot_read_its_latest_revision_takes_nothing_away(site, 
         status=ReplicaStatus("a", pair=("a", "b"), notes=9, duty=Lease(3, 0)),
         reader=reader,
         submit=None,
-        set_gateways=lambda count, unplayed: None,
+        set_gateways=lambda *_: None,
         receipts=SimpleNamespace(offer=None),
     )
     known, replies = Revisions(node, site), []

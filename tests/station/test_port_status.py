@@ -24,7 +24,7 @@ def station(tmp_path):
         reader=SimpleNamespace(note=lambda _: None),
         submit=None,
         receipts=SimpleNamespace(offer=None),
-        set_gateways=lambda count, unplayed: None,
+        set_gateways=lambda *_: None,
         set_fit=lambda fit: None,
     )
     revisions = SimpleNamespace(tend=lambda *_: history, behind=False, known=history, warning=None)

@@ -1,13 +1,13 @@
 """Which gateways count for a station, and when it refuses a round that it did not hear."""
 
 from datetime import UTC, datetime
+from itertools import pairwise
 
 import pytest
 from msgspec import structs
 
 from harness.interleaving import interleavings
-from harness.known import known_issue, symptom
-from harness.log.stations import Stations
+from harness.log.stations import Stations, idle
 from harness.sites import edit_site, random_site
 from harness.station.port import ROUND, answer, connect, port_server_for, report, revised, tell, wired
 from oddspan.detect.query import Query
@@ -354,16 +354,24 @@ def beside_a_feed(history, gateways, standstill=None, has_feed=True):
     return port_server
 
 
+def leader_among(history, **connected):
+    """Each station is given with its number of gateways, and whether it has the feed."""
+    stations = idle()
+    for name, (gateways, has_feed) in connected.items():
+        own = beside_a_feed(history, gateways, has_feed=has_feed)
+        stations.machines[name].replica_node.set_gateways(own.gateways_up, None, own.has_feed)
+    stations.run(8)
+    return stations.leader()
+
+
 def test_a_feed_beside_a_mesh_breaks_a_tie_for_the_lead_and_outweighs_no_gateway(history):
-    ranks = [beside_a_feed(history, n, has_feed=fed).reach for n in (1, 2) for fed in (False, True)]
-    assert 0 == beside_a_feed(history, 0).reach < ranks[0] < ranks[1] < ranks[2] < ranks[3]
+    ranks = [(0, True), (1, False), (1, True), (2, False), (2, True)]
+    assert [leader_among(history, a=lower, b=higher) for lower, higher in pairwise(ranks)] == ["b"] * 4
+    assert beside_a_feed(history, 0).gateways_up == 0
 
 
-@known_issue("a feed counts for the lead only at a station that has a gateway")
 def test_a_station_with_the_feed_is_preferred_for_the_lead_while_the_mesh_is_down(history):
-    with_feed, without = (beside_a_feed(history, 0, has_feed=each).reach for each in (True, False))
-    with symptom():
-        assert with_feed > without
+    assert leader_among(history, a=(0, False), b=(0, False), c=(0, True)) == "c"
 
 
 def test_a_feeds_standstill_is_told_though_the_log_has_no_fed_channel(history):

@@ -4,8 +4,8 @@ Every choice rests on *links*: a peer is linked if its beats arrive and they say
 one-way partition counts as a cut at both ends. A station campaigns only over a link to a voter that has no
 leader either, so a station that is cut off never raises its term, and cannot unseat a working leader when it
 returns. A leader without a linked voter resigns. Among equals the best *rank* goes first, which avoids duels:
-the most gateways, then one that is *fit* to do a leader's whole job, then the furthest round, then the first
-by seat. Gateways count for more, as an alarm can be sent late, and a round cannot be made late.
+the most gateways, then one with the feed, then one that is *fit* to do a leader's whole job, then the
+furthest round, then the first by seat. Gateways count for more, as a round cannot be made late.
 Each station passes on the *standing* of the third, so ranks and pending rounds reach across one cut link.
 Only members take part, so a copy can hold nobody up.
 """
@@ -65,7 +65,7 @@ class Election:
         self.beats: dict[str, Heartbeat] = {}
         """The last beat of each peer that is not silent."""
         self.gateways = 0
-        self.fit = True
+        self.has_feed, self.fit = False, True
         self.frontier = self.placing = 0
         self.freed_s = -math.inf
         """When it could write again, unless it had conducted meanwhile."""
@@ -287,11 +287,11 @@ class Election:
 
     def _first_among(self, peers: dict[str, Standing]) -> bool:
         seat = self._replica.members.seat
-        mine = (self.reach, self.fit, self.frontier, -seat(self._replica.name))
-        return all(mine > (each.reach, each.fit, each.frontier, -seat(peer)) for peer, each in peers.items())
+        mine = (*_merit(self), self.frontier, -seat(self._replica.name))
+        return all(mine > (*_merit(each), each.frontier, -seat(peer)) for peer, each in peers.items())
 
     def _outranked_for_long(self) -> bool:
-        if all((each.reach, each.fit) <= (self.reach, self.fit) for each in self._rivals.values()):
+        if all(_merit(each) <= _merit(self) for each in self._rivals.values()):
             self._yield_s, self._most_gateways = math.inf, self.gateways
             return False
         # Thousands of gateways take longer to connect, and meanwhile the stations pass each other by turns.
@@ -299,3 +299,8 @@ class Election:
             self._yield_s, self._most_gateways = math.inf, self.gateways
         self._yield_s = min(self._yield_s, self._now_s + (DARK_YIELD_S if self._dark else YIELD_S))
         return self._now_s >= self._yield_s
+
+
+def _merit(station: Election | Standing) -> tuple[int, bool, bool]:
+    """A leader gives way for these."""
+    return station.reach, station.has_feed, station.fit

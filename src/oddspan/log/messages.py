@@ -59,6 +59,7 @@ class Standing(Struct, frozen=True, array_like=True):
     queued: Count
     names: Names
     offer: Offer | None
+    has_feed: bool = False
 
 
 class Heartbeat(Struct, frozen=True, array_like=True, tag="beat"):
@@ -111,6 +112,8 @@ class Heartbeat(Struct, frozen=True, array_like=True, tag="beat"):
     listed: tuple[str, ...] = ()
     """The stations in its cluster file. A release that knows of no membership gives none."""
     waiver: Waiver | None = None
+    has_feed: bool = False
+    """A feed beside a mesh is connected to it."""
 
     def omits(self, name: str) -> bool:
         """Whether the sender's cluster file has no such station, as it is a copy."""
@@ -127,9 +130,8 @@ class Heartbeat(Struct, frozen=True, array_like=True, tag="beat"):
         if not self.hears or (self.stalled and self.reach < 0):
             return None
         votes = self.report.role is not Role.RECOVERING
-        return Standing(
-            self.reach, self.fit, votes, self.frontier, self.placing, self.queued, self.names, self.offer
-        )
+        queue = self.frontier, self.placing, self.queued, self.names, self.offer
+        return Standing(self.reach, self.fit, votes, *queue, self.has_feed)
 
 
 class Fetch(Struct, frozen=True, array_like=True, tag="fetch"):

@@ -115,8 +115,9 @@ class ReplicaNode:
         self._messages: deque[tuple[str, Message]] = deque(maxlen=MAX_QUEUED)
         self._rounds: deque[Sightings | Decision] = deque()
         self._gateways, self._fitness = deque([0], maxlen=1), deque([True], maxlen=1)
+        self._has_feed = deque([False], maxlen=1)
         self._unplayed = deque[int | None]([None], maxlen=1)
-        """Of these three inputs, only the latest counts."""
+        """Of these four inputs, only the latest counts."""
         self.receipts = Receipts()
         """In place of `decide`, for a feed's verdicts."""
         self._notes, self._polls = WaitingNotes(store), Polls()
@@ -169,10 +170,11 @@ class ReplicaNode:
         """In real time, call this when a round has begun, and before it is decided."""
         self._rounds.append(sightings)
 
-    def set_gateways(self, count: int, unplayed: int | None = None) -> None:
+    def set_gateways(self, count: int, unplayed: int | None = None, has_feed: bool = False) -> None:
         """How many the station is connected to. Rounds from `unplayed` on are not saved before they play."""
         self._gateways.append(count)
         self._unplayed.append(unplayed)
+        self._has_feed.append(has_feed)
 
     @property
     def has_gateways(self) -> bool:
@@ -366,7 +368,7 @@ class ReplicaNode:
         if self._stand_in and not self.status.duty:
             election.freed_s = now_s
 
-        election.gateways = self._gateways[0]
+        election.gateways, election.has_feed = self._gateways[0], self._has_feed[0]
         is_hindrance = self._is_slow() or self._seating.is_in_the_way(self._listed)
         election.fit = self._fitness[0] and repair.transfer.broken is None and not is_hindrance
         election.frontier, election.placing = self._queue.frontier.rounds, self._ledger.end.placing
@@ -607,6 +609,7 @@ class ReplicaNode:
             led=election.leader is not None,
             pair=tuple(seats.index(name) for name in election.pair if name in seats),
             reach=election.reach,
+            has_feed=election.has_feed,
             lag_s=self._lag_s,
             notes=() if peer in self._copies else self._notes.first,
             bars=self._notes.bars,

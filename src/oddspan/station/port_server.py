@@ -99,10 +99,9 @@ class PortServer:
         return len(self.peers.reached & self.peers.used)
 
     @property
-    def reach(self) -> int:
-        """What ranks it for the lead. A feed beside a mesh needs the leader too, but only breaks a tie."""
-        gateways = self.gateways_up
-        return 2 * gateways + bool(self.intake.fed) if gateways and self._cluster.feed else gateways
+    def has_feed(self) -> bool:
+        """Beside a mesh. It needs the leader too, but is no gateway."""
+        return self._cluster.feed and bool(self.intake.fed)
 
     def status(self) -> PortStatus:
         fed, fetches = self.intake.fed, self.fetch_dispatcher

@@ -255,7 +255,7 @@ class PortThread(Worker):
         port_server.peers.connected = len(self._connected) - (FEED in self._connected)
         decisions, make_replies = port_server.judge(steady_s())
         self.status = port_server.status()  # Before anyone can see a verdict that it must explain.
-        replica_node.set_gateways(port_server.reach, port_server.clock.unplayed)
+        replica_node.set_gateways(port_server.gateways_up, port_server.clock.unplayed, port_server.has_feed)
         if has_log:
             self._hand_on(decisions, status, now_s)
         else:
