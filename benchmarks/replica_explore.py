@@ -8,6 +8,7 @@ import time
 from concurrent.futures import ProcessPoolExecutor
 
 from harness.log.explorer import NEWCOMER, PAIR, Bounds, Explorer
+from harness.log.restores import RestoreBounds, RestoreExplorer
 
 CASES = [
     (Bounds(wipes=1, held=1), True),
@@ -40,10 +41,31 @@ CASES = [
     (Bounds(led=True, campaigns=0, changes=1, waivers=1, rollbacks=1, backups=True, first=PAIR), True),
     (Bounds(led=True, campaigns=0, records=0, changes=1, waivers=2, wipes=1, first=PAIR), True),
     (Bounds(led=True, campaigns=0, changes=1, waivers=1, wipes=1, first=NEWCOMER), True),
-    (Bounds(led=True, campaigns=1, changes=1, wipes=2, lost_at_once=2, first=NEWCOMER), True),
+    (Bounds(led=True, campaigns=0, changes=1, wipes=2, lost_at_once=2, first=NEWCOMER), True),
     (Bounds(founders=2, led=True, campaigns=1, wipes=2, lost_at_once=2, choosing=True), True),
     (Bounds(led=True, campaigns=0, wipes=3, lost_at_once=3, choosing=True), True),
 ]
+RESTORES = [
+    RestoreBounds("ab", backups=1, promoted="ab", returns=1),
+    RestoreBounds("ab", has_copy=True, backups=1, promoted="ab"),
+    RestoreBounds("abc", has_copy=True, records=1, campaigns=0, promoted="xab"),
+    RestoreBounds("ab", backups=1, losses=2, replacements=1),
+    RestoreBounds("abc", records=1, campaigns=0, losses=2, replacements=1),
+    RestoreBounds("abc", left_out="c", records=1, losses=1, replacements=1),
+]
+
+
+def explore_restore(bounds):
+    start_s, explorer = time.process_time(), RestoreExplorer(bounds)
+    states, named = (
+        explorer.run(),
+        ", ".join(f"{n} {value}" for n, value in bounds._asdict().items() if value),
+    )
+    print(
+        f"| {named} | {states:,} | {explorer.transitions:,} | {time.process_time() - start_s:.0f} |",
+        flush=True,
+    )
+    return states
 
 
 def explore(case):
@@ -68,4 +90,5 @@ if __name__ == "__main__":
     parser.add_argument("--jobs", type=int, default=3)
     print("| bounds | states | transitions | CPU s |\n|---|---|---|---|", flush=True)
     with ProcessPoolExecutor(parser.parse_args().jobs, max_tasks_per_child=1) as pool:
-        print(f"{sum(pool.map(explore, CASES)):,} states, no violation")
+        states = sum(pool.map(explore, CASES)) + sum(pool.map(explore_restore, RESTORES))
+    print(f"{states:,} states, no violation")

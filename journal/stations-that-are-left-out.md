@@ -33,7 +33,13 @@ An old copy of a disk that does not say so can still lose rounds while the stati
 
 If c is cut off for a minute and b then dies, a and c wait for `go-on-without`. A survivor that has not restarted holds every save, so it seemed that it could give that word itself.
 But the word opens the one window in which an old copy of a single disk loses rounds, and today only an operator who has been told so opens it. a also cannot tell b's death from
-a cut, so b could go on serving as if it had all. The wait stays.
+a cut, so b could go on serving as if it had all.
+
+The explorer has tried that rule, as `unbidden`. It loses a saved round in eight steps, with one lost disk. Station a gives the word, saves a round with c, and is put back to an old copy.
+b returns, and those two go on without the round, as neither knows that c ever voted. The wait stays.
+
+So does the wait after a restart amid the exchange of a dead station. There the restarted station may have saved a round with the dead one, and forgotten it, and the explorer finds that in nine steps.
+A station that is still alive now runs on until it has been removed, so a planned exchange has no such window.
 
 ## What the checks cover
 
@@ -48,7 +54,22 @@ It found no violation in these states. One station leads at the beginning.
 | Two stations and a copy, a campaign, and both disks emptied at once | 207,992 |
 | Three stations, and all three disks emptied at once | 225,263 |
 
-It has no `promote`, no accepted loss, and none of the disks' numbers and claims. `benchmarks.replica_faults --runbook` plays those, with the real tools on real stores.
+A second explorer adds `promote`, `replace-station --accept-loss`, and the disks' numbers and claims. It calls the real commands on folders in memory, and a station's own code for each beat and chunk.
+It found no violation in these states. It does find a promotion that shuts out no disk, a station that believes a replaced disk or a copy that is ahead of a loss, and a command that keeps a loss to itself.
+
+| faults | states |
+|---|---|
+| Two stations, a backup from any moment is promoted, and a former disk returns | 3,403 |
+| The same beside a copy that runs on, and no disk returns | 56,649 |
+| Three stations, and their copy is promoted with two empty ones | 9,211 |
+| Two stations lose their disks, to a backup or an empty folder, and a loss is accepted | 115,107 |
+| Two of three lose their disks, and a loss is accepted | 213,436 |
+| One of a pair loses its disk, and is replaced with or without the station that is left out | 29,220 |
+
+The claims multiply the states, so three stations get only one round. One of its first runs did find a fork: the promoted station was exchanged for its own former disk before any other had heard of the promotion.
+No rule can tell that disk from the right one, and the runbook says that it must stay off. The explorer now lets a disk return only once another station knows.
+
+`benchmarks.replica_faults --runbook` plays longer histories, with the real tools on real stores.
 At first that found neither loss when its fix was taken back. A running copy told the returning station of the waiver, and its beats were too prompt to lose the race for a new log.
 Half of the seeds now have no copy, and the copy is slow. It then found the first loss in 1 of 40 seeds, and the second in 6 of 64.
 

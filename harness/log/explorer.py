@@ -61,6 +61,8 @@ class Bounds:
     changes: int = 0
     """Of membership."""
     waivers: int = 0
+    unbidden: bool = False
+    """A voter that has never restarted gives those by itself. This is not the product's rule."""
     first: Membership | None = None
     """A membership that all have saved at the beginning."""
     led: bool = False
@@ -114,7 +116,7 @@ class _World(NamedTuple):
         return self._replace(left=self.left._replace(**{what: getattr(self.left, what) - 1}))
 
 
-class _Table(list):
+class Table(list):
     """Numbers each distinct value, so that a state of the cluster is a few small integers."""
 
     def __init__(self):
@@ -130,7 +132,7 @@ class _Table(list):
 class Explorer:
     def __init__(self, bounds, replica=Replica, reduce=True, trust=Trust):
         self.bounds, self._class, self._reduce, self._trust = bounds, replica, reduce, trust
-        self._locals, self._reports, self._logs, self._disks = _Table(), _Table(), _Table(), _Table()
+        self._locals, self._reports, self._logs, self._disks = Table(), Table(), Table(), Table()
         self.transitions = 0
         self.longest_log = 0
         self.memberships = set()
@@ -175,7 +177,9 @@ class Explorer:
                     parents[after] = world
                     queue.append(after)
                     if fault := self._fault(after):
-                        raise Violation(f"{fault}, after {event}:\n" + self._path(parents, after))
+                        raise Violation(
+                            f"{fault}, after {event}:\n" + shortest_path(parents, after, self._moves)
+                        )
         return len(parents)
 
     def _moves(self, world):
@@ -223,7 +227,8 @@ class Explorer:
             world = world._replace(replaced=world.replaced._replace(is_before_a_loss=True))
         if world.left.wipes:
             yield ("wipe", index), self._after(world.spending("wipes"), index, ("wipe",))
-        is_allowed = self.bounds.backups or len(self._lost(world)) <= self.bounds.lost_at_once
+        b = self.bounds
+        is_allowed = b.backups or b.unbidden or len(self._lost(world)) <= b.lost_at_once
         if world.copy and world.copy[0] == index and is_allowed:
             spent = world.spending("rollbacks")._replace(copy=None)
             yield ("roll back", index), self._after(spent, index, ("restart", world.copy[1]))
@@ -232,9 +237,14 @@ class Explorer:
         """The operator is right about the other disks, but the station that is gone may still run."""
         others = [index for index in range(3) if index != gone]
         known = [self._locals[world.stations[index]] for index in others]
-        if any(each.index in world.lost and not each.state.lost for each in known):
+        if not self.bounds.unbidden and any(
+            each.index in world.lost and not each.state.lost for each in known
+        ):
             return
         for giver, taker in permutations(others):
+            own = self._thaw(world.stations[giver])
+            if self.bounds.unbidden and (own.start != giver or own.name not in own.voters):
+                continue
             waiver = self._waiver(world.stations[giver], gone, self._report(world.stations[taker], giver))
             after = world._replace(replaced=_Recall(gone, waiver.notes)) if waiver.recalled else world
             yield ("waive", giver, gone), self._after(after, giver, ("waive", waiver))
@@ -428,9 +438,10 @@ class Explorer:
         states = {other: self._disks[disk] for other, disk in disks}
         return not Prospect(name, self._founders, self._disks[own], states).doubts
 
-    def _path(self, parents, world):
-        events = []
-        while (parent := parents[world]) is not None:
-            events.append(next(event for event, after in self._moves(parent) if after == world))
-            world = parent
-        return "\n".join(" ".join(map(str, event)) for event in reversed(events))
+
+def shortest_path(parents, world, moves):
+    events = []
+    while (parent := parents[world]) is not None:
+        events.append(next(event for event, after in moves(parent) if after == world))
+        world = parent
+    return "\n".join(" ".join(map(str, event)) for event in reversed(events))

@@ -130,6 +130,26 @@ class ForgetsTheTermOfItsLog(Trust):
         self._replica.state = structs.replace(self._replica.state, term=0)
 
 
+class BelievesRoundsThatWereGivenUp(Trust):
+    """It shuts out replaced disks, but not a copy that is ahead of an accepted loss."""
+
+    def other_past(self, peer, beat):
+        fault = super().other_past(peer, beat)
+        return None if "loss was accepted" in (fault or "") else fault
+
+    def _contradicts(self, state, transfer):
+        return False
+
+
+class HearsAReplacedDisk(Trust):
+    def _compare_disks(self, theirs):
+        super()._compare_disks(structs.replace(theirs, latest={}))
+        self.disks = structs.replace(self.disks, latest={})
+
+    def other_past(self, peer, beat):
+        return None
+
+
 class SkipsASync(ReplicaNode):
     """Takes an accepted proposal for unimportant, as nothing is saved yet, and writes it without a sync."""
 

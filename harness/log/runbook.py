@@ -175,12 +175,15 @@ class Operator:
             self.wait(4)
 
     def edit(self, listed):
-        for name in {*self.listed} - {*listed}:
-            self.stop(name)
+        """A station that goes is stopped before the edit, or a while after it."""
+        going, later_s = sorted({*self.listed} - {*listed}), self.random.choice((0, 0, 0.5, 3))
+        self.site.kill(*going * (not later_s))
         self._empty(*{*listed} - {*self.listed})
         self.listed = tuple(listed)
         self.site.edit_files(listed, self.copies)
         self.start(listed)
+        self.wait(later_s)
+        self.site.kill(*going)
 
     def replace(self, name, accept_loss, answers=None):
         """With `answers`, the command is cut short once it has had so many."""

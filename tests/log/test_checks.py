@@ -6,12 +6,17 @@ from harness.log import planted
 from harness.log.changes import simulate_changes
 from harness.log.explorer import NEWCOMER, PAIR, Bounds, Explorer, Violation
 from harness.log.faults import simulate
+from harness.log.restores import RestoreBounds, RestoreExplorer
 from harness.log.runbook import simulate_runbook
 from harness.log.stations import BrokenPromise
 from oddspan.log import node, prospect
+from oddspan.log.disks import Disks
 
 RECALL_AND_LOSS = Bounds(led=True, campaigns=0, records=0, changes=1, waivers=1, wipes=1, first=PAIR)
 LOSS_BESIDE_A_NEWCOMER = Bounds(led=True, campaigns=0, changes=1, waivers=1, wipes=1, first=NEWCOMER)
+PROMOTED_COPY = RestoreBounds("ab", has_copy=True, promoted="xb", returns=1)
+PROMOTED_BESIDE_A_COPY = RestoreBounds("ab", has_copy=True, campaigns=0, backups=1, promoted="ab")
+BOTH_LOST = RestoreBounds("ab", records=1, campaigns=0, losses=2, backups=1, replacements=1)
 ALL_EMPTY_BESIDE_A_COPY = Bounds(founders=2, led=True, campaigns=0, wipes=2, lost_at_once=2, choosing=True)
 
 
@@ -97,6 +102,51 @@ def test_the_explorer_finds_a_tool_that_wrongly_says_that_nothing_is_lost(monkey
     monkeypatch.setattr(prospect, "Replica", planted.NeverAsksTheStationThatIsLeftOut)
     with pytest.raises(Violation, match="is said to lose nothing"):
         Explorer(RECALL_AND_LOSS).run()
+
+
+@pytest.mark.parametrize("bounds", [PROMOTED_COPY, PROMOTED_BESIDE_A_COPY, BOTH_LOST], ids=str)
+def test_no_order_of_events_around_an_accepted_loss_changes_a_round_that_it_has_kept(bounds):
+    explorer = RestoreExplorer(bounds)
+    assert explorer.run() > 1000
+    assert explorer.most_given_up and (explorer.most_saved_anew or not bounds.campaigns)
+
+
+@pytest.mark.parametrize(
+    ("bug", "bounds"),
+    [
+        (planted.HearsAReplacedDisk, PROMOTED_COPY),
+        (planted.BelievesRoundsThatWereGivenUp, PROMOTED_BESIDE_A_COPY),
+    ],
+)
+def test_the_explorer_finds_a_station_that_believes_a_disk_from_before_a_loss(bug, bounds):
+    with pytest.raises(Violation, match="serves another log"):
+        RestoreExplorer(bounds, bug).run()
+
+
+def test_the_explorer_finds_a_promotion_that_shuts_out_no_disk(monkeypatch):
+    replacing = Disks.replacing
+    monkeypatch.setattr(Disks, "replacing", lambda disks, *_, kept: replacing(disks, kept=kept))
+    with pytest.raises(Violation):
+        RestoreExplorer(PROMOTED_COPY).run()
+
+
+def test_the_explorer_finds_a_replacement_that_gives_up_rounds_in_silence(monkeypatch):
+    monkeypatch.setattr(prospect.Prospect, "doubts", [])
+    with pytest.raises(Violation, match="said to lose nothing"):
+        RestoreExplorer(BOTH_LOST).run()
+
+
+@pytest.mark.parametrize(
+    "bounds",
+    [
+        Bounds(led=True, campaigns=0, waivers=1, rollbacks=1, first=first, unbidden=True)
+        for first in (PAIR, None)
+    ],
+    ids=["after a cut and a death", "after a restart"],
+)
+def test_two_stations_that_went_on_without_an_operators_word_could_lose_a_round_to_one_old_disk(bounds):
+    with pytest.raises(Violation):
+        Explorer(bounds).run()
 
 
 def test_the_fault_bound_is_tight():

@@ -773,6 +773,17 @@ def test_a_new_station_cannot_take_a_voters_place_before_it_has_voted():
     assert "x is new, and has never voted" in str(given.exception(0))
 
 
+@pytest.mark.parametrize("name", "ab")
+def test_a_restart_amid_an_exchange_costs_nothing_while_the_station_that_goes_still_runs(name):
+    stations, rounds = saving()
+    stations.edit_files("abd")
+    stations.start("d")
+    reboot(stations, rounds, name)
+    assert stations.run_until(lambda: stations.members.voters == {*"abd"}, 15, rounds) is not None
+    stations.retire("c")
+    assert saves_again(stations, rounds)
+
+
 @known_issue("a station that restarts waits for every voter, and the exchange is not saved yet")
 def test_the_two_that_stay_save_on_though_one_restarts_amid_an_exchange():
     stations, rounds = saving(leave_out_s=5)
