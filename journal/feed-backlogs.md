@@ -50,7 +50,7 @@ The last of those was all saved after 88 s. By then the feed had reached 429 MB,
 |---|---|---|
 | A round stores only the cells that have records, and an arrival reads only its own (`stored_rounds.py`) | A day of eight gauges among 6,000 is read in 0.09 s, where it took 2.8 s, and its rounds take 0.8 MB, where they took 415 MB | None found. Rounds of 0.5.0 are read as they are |
 | Each source has a queue for its bulk and one for the rest, and they share each slice (`queues.py`). Rounds are judged between slices | Another logger's overload waits for one slice, however long the backlog is | A round beside an unread backlog lacks its sensors, which are `awaited` and give a late verdict |
-| Late rounds just before the head go before older ones | A live record that is a few seconds late no longer waits for thousands of late verdicts | Gauges that are judged out of order give no reports of motion or learning for the older rounds |
+| Late rounds just before the head go before older ones | A live record that is a few seconds late no longer waits for thousands of late verdicts | Their reports of motion and learning wait for the older rounds |
 | A live overload passes over a long wait of rounds (`Rounds._next_places`) | After a day's stop of 6,000 sensors, the page comes after 25 s, where the rounds took 52 s | Those rounds become late verdicts, so they raise no `unreached` alarm |
 | The end of a long queue is read first (`tails.py`) | That page comes after 4.2 s. Behind 58 MB of its own logger it comes after 1.9 s, where it took 32 s | A record off its round's time is withheld until the backlog has been read, and gives only peaks meanwhile (`backlogs.py`) |
 | Medians are made a chunk of columns at a time | A block of 60,000 sensors holds up live rounds for 1.8 s at most, out of 7.8 s in all | Each chunk reads all of the block's rounds, which is two thirds of its time at that size |

@@ -246,6 +246,70 @@ def test_a_repeat_of_a_line_that_lay_ahead_stays_held_though_a_revision_adds_its
     assert bench.run(70) == [] and "release them" in bench.warning
 
 
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("still", [range(100, 200), range(PAST - 35, PAST)], ids=["long ago", "lately"])
+def test_a_gauge_that_stuck_in_a_backlog_is_reported_though_an_overload_has_passed_over_that(
+    begin, path, still, restarts
+):
+    bench, logger = begin(more=LIMITS)
+    write(path, logger, range(8), [0])
+    bench.run()
+    bench.save()
+    bench.now_s += 30 * PAST
+    for record in range(1, PAST + 1):
+        write(path, logger, range(8), [record], 900 if record == PAST else 600 * (record in still))
+    verdicts_before_the_overload(bench)
+    if restarts:
+        bench.restart()
+    bench.run(30)
+    write(path, logger, range(8), [PAST + 1])
+    bench.run()
+    assert {sensor for each in bench.verdicts() for sensor, stuck in each.motions if stuck} == {0}
+
+
+@pytest.mark.parametrize("is_long", [False, True])
+def test_a_live_overload_has_no_long_row_of_rounds_judged_without_another_logger_s_backlog(
+    begin, path, monkeypatch, is_long
+):
+    monkeypatch.setattr(files, "STEP_BYTES", 800_000)
+    bench, logger = begin(path.parent, more=LIMITS)
+    write(path.with_name("live.csv"), logger, LIVE, [0])
+    write(path, logger, PIER, [0])
+    bench.run()
+    bench.save()
+    bench.now_s += 30 * 60
+    write(path.with_name("live.csv"), logger, LIVE, range(1, 60))
+    write(path.with_name("live.csv"), logger, LIVE, [60], 900)
+    logger.step_s = 3 if is_long else 15
+    write(path, logger, PIER, range(1, 1800 // logger.step_s + 1))
+    bench.run(70)
+    assert sum(each.covered < 8 for each in bench.verdicts()) <= 1
+
+
+def test_a_late_verdict_that_is_made_beside_an_unread_backlog_awaits_its_sensors(begin, path):
+    bench, logger = after_a_stop(begin, path)
+    write(path.with_name("live.csv"), logger, LIVE, [PAST], 900)
+    logger.step_s = 15
+    path.unlink()
+    write(path, logger, PIER, range(2 * PAST - 60))
+    verdicts_before_the_overload(bench)
+    bench.now_s += 20
+    bench.step()
+    bench.save()
+    assert bench.late and all(each.awaited == each.unreached == [(4, 8)] for each in bench.late)
+
+
+def test_a_logger_whose_clock_is_days_slow_holds_up_no_report_of_a_stuck_gauge(begin, path):
+    bench, logger = begin(path.parent)
+    for record in range(80):
+        write(path.with_name("live.csv"), logger, LIVE, [record], 600 * (record > 40))
+        bench.run(10)
+        write(path, logger, PIER, [record - 9000])
+        bench.run(10)
+        bench.run(10)
+    assert {sensor for each in bench.verdicts() for sensor, stuck in each.motions if stuck} == {0}
+
+
 def test_a_first_backlog_that_ends_in_a_live_overload_begins_the_log_with_that(begin, path):
     bench, logger = begin(at=PAST, more=LIMITS)
     write(path, logger, range(8), range(PAST))

@@ -1,5 +1,10 @@
-"""Which gauges have stuck, and what they learn. The spool keeps both through a restart."""
+"""Which gauges have stuck, and what they learn. The spool keeps both through a restart.
 
+A gauge's readings count in their order. So a round that is judged ahead of a backlog counts only after that.
+"""
+
+import sys
+from itertools import chain
 from typing import Final
 
 import numpy as np
@@ -30,6 +35,10 @@ class GaugeReports:
         self._spool, self._cells = spool, cells
         self._wired: WiredSensors | None = None
         self._steps = 0
+        self.stop = sys.maxsize
+        """Rounds from this place on are judged before their turn."""
+        self._early: set[int] = set()
+        """Those that were, and have not counted yet."""
 
     def revise(self, site: Site) -> None:
         """Call `save` before the cells are revised, and this after."""
@@ -58,19 +67,34 @@ class GaugeReports:
         bounds = head, int(self._places.max()), UNSEEN_ROUNDS
         unseen = db.execute(f"{sql} AND place > ? ORDER BY place DESC LIMIT ?", bounds)
         for (place,) in sorted({*recent, *unseen}):
-            self._take((this := self._cells.load(place)).only(this.covered))
+            if place < self.stop:
+                self._take(self._covered(place))
+            else:
+                self._early.add(place)
         self._wired = WiredSensors(structs.replace(self._wired.memory, learners=memory.learners))
         self._wired.revise(self._site, self._roster)
         self._is_current = True
 
     def added(self, this: OpenRound, decision: Decision) -> Decision:
         """With the reports on the round's readings. Each gauge's count in their order, however late."""
+        if this.place >= self.stop:
+            self._early.add(this.place)
+            return decision
         if not self._is_current:
             self._catch_up()
-        if (reports := self._take(this)) is None:
+        earlier = sorted(place for place in self._early if place < this.place)
+        self._early -= {*earlier}
+        rounds = chain(map(self._covered, earlier), [this])
+        if not (reports := [*filter(None, map(self._take, rounds))]):
             return decision
-        lines = reports.lines if decision.revision == self._site.revision else []
-        return structs.replace(decision, motions=reports.motions, lines=lines)
+        motions = dict(each for own in reports for each in own.motions)
+        lines = dict(
+            each for own in reports for each in own.lines if decision.revision == self._site.revision
+        )
+        return structs.replace(decision, motions=sorted(motions.items()), lines=[*lines.items()])
+
+    def _covered(self, place: int) -> OpenRound:
+        return (this := self._cells.load(place)).only(this.covered)
 
     def _take(self, this: OpenRound) -> Reports | None:
         assert self._wired

@@ -56,6 +56,8 @@ LIVE_S: Final = 600.0
 LEAP_ROUNDS: Final = 2000
 LEAP_CELLS: Final = 1 << 21
 """A live overload waits behind so many rounds at most, or so many cells. Either takes a few seconds."""
+_FEW_ROUNDS: Final = 10
+"""So many old ones are no backlog. A logger whose clock is slow keeps some open all the time."""
 _BACKLOG: Final = -2
 """What a round with withheld records awaits, in the place of a verdict's serial."""
 
@@ -137,8 +139,11 @@ class Rounds:
             return True
         if timely and not unread:
             cells.prune()
-        had_late = self._judge_late(self._in_turn(late, size))
+        late = self._in_turn(late, size)
+        self._reports.stop = 0 if unread else self._backlog_start(late)
+        had_late = self._judge_late(late)
         if timely and following.start > (state.head or 0):
+            self._reports.stop = min(self._reports.stop, state.head or 0)
             self._begin_clock(following.start)
         hearings = [self.intervals.hearings(this) for this in timely]
         decisions = self._verdicts([own[0] for own in hearings])
@@ -174,6 +179,14 @@ class Rounds:
         """By their times, unless that leaves no room for the live ones."""
         return sorted(late, key=lambda this: this.place) if len(late) <= size else late[:size]
 
+    def _backlog_start(self, due: list[OpenRound]) -> int:
+        """The first round that is yet to be judged after these, if a backlog lies before the live ones."""
+        sql = "SELECT place FROM rounds INDEXED BY unjudged WHERE opened_s IS NOT NULL AND place < ?"
+        bounds = self._pasts()[0].start, len(due) + _FEW_ROUNDS + 1
+        places = {place for (place,) in self._spool.db.execute(f"{sql} ORDER BY place LIMIT ?", bounds)}
+        places -= {this.place for this in due}
+        return min(places) if len(places) > _FEW_ROUNDS else sys.maxsize
+
     def _next_places(self, size: int) -> range:
         """Those whose rounds may now be made. They begin beyond the head if a live overload needs that."""
         head, most = self._state.head or 0, min(LEAP_ROUNDS, LEAP_CELLS // self.cells.width)
@@ -183,16 +196,15 @@ class Rounds:
             return range(head, sys.maxsize)
         if (gap := self._unread_gap(self._state.head or first, most)) == sys.maxsize and not far:
             return range(head, sys.maxsize)
-        far, stop = (first + most, head) if is_held else (far or gap, gap)
+        # A few rounds may lack the sensors of an unread backlog. Over more, others would lose their peers.
+        near = min(most, math.ceil(LIVE_S / self._site.round_seconds))
+        far, stop = (min(first + near, gap), head) if is_held else (min(far or gap, gap), gap)
         now = (round(self._now_s * SECOND_US) - self.cells.time_us(0)) // self.cells.round_us
         overloads = self._limits.due(
             range(max(now - self._live_rounds, head), sys.maxsize), self._now_s, size
         )
-        if overloads and not self._is_long():  # Those that lie soon behind a short backlog wait for that.
-            overloads = [
-                place for place in overloads if not gap <= place < (self._state.head or first) + most
-            ]
-        far = min(far, gap)
+        if overloads and self._unread and not self._is_long():  # Those that come soon wait for the rest.
+            overloads = [x for x in overloads if not far <= x < (self._state.head or first) + most]
         stop = max([stop, *(place + 1 for place in overloads if place < far)])
         if held_up := [place for place in overloads if place >= far][-size:]:
             shown, coming = self._limits.passed(head - 1), self._limits.passed(min(first, gap))
@@ -243,6 +255,7 @@ class Rounds:
             closing.append((this, hearings[:count], hearings[count:]))
         for (own, seconds), decision in zip(due, self._verdicts([each for each, _ in due]), strict=True):
             this, decision = own.records, self._with_rivals(decision, seconds & own.own)
+            decision = self._with_awaited(this.place, decision)
             digest = self._send_late(this.place, self._reports.added(this, decision))
             if (blanks := _new_blanks(own)).any():
                 self._note_blanks(this.place, digest, blanks)
@@ -438,10 +451,14 @@ class Rounds:
             awaited |= (latest_s <= time_s) | self.cells.backlogs.before(self.cells.time_us(place))
         return awaited
 
-    def _send_round(self, place: int, decision: Decision) -> None:
+    def _with_awaited(self, place: int, decision: Decision) -> Decision:
         if decision.unreached and (awaited := self._awaited(place)[self.cells.columns]).any():
             awaited &= within(np.array(decision.unreached, np.int64).ravel(), np.arange(len(awaited)))
-            decision = structs.replace(decision, awaited=ranges_of(awaited))
+            return structs.replace(decision, awaited=ranges_of(awaited))
+        return decision
+
+    def _send_round(self, place: int, decision: Decision) -> None:
+        decision = self._with_awaited(place, decision)
         self._send(place, structs.replace(decision, in_turn=self._site.is_fed_side))
 
     def _send_late(self, place: int, decision: Decision) -> bytes:
