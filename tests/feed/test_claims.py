@@ -5,7 +5,6 @@ import json
 import pytest
 
 from harness.feeds import MOSQUITTO, Mosquitto, append, readings, wired_site
-from harness.known import known_issue, symptom
 from harness.made_servers import chirpstack, things_stack
 from harness.processes import until
 from oddspan.log.values import values_of
@@ -206,7 +205,6 @@ def test_what_a_source_s_ignore_had_listed_is_passed_over_though_it_is_read_late
     assert sorted({x for each, _ in bench.saved for x in readings(each)}) == [600, *wanted]
 
 
-@known_issue("a thermometer's line is read and deleted before the site has the gauge")
 def test_a_held_line_gets_its_temperature_from_a_thermometer_s_own_line(begin, path, tmp_path):
     more = (
         f'[sources.pier]\npaths = "{path}"\nsensor_column = "sensor"\nvalue_column = "value"\nthermometers = '
@@ -217,8 +215,7 @@ def test_a_held_line_gets_its_temperature_from_a_thermometer_s_own_line(begin, p
     bench.save()
     bench.revise(wired_site(tmp_path / "new", 9, more=more + '{T = ["H1", "H9"]}', columns={"per_kelvin": 5}))
     found = judged(bench)
-    with symptom():
-        assert found == [601, 609]
+    assert found == [601, 609]
 
 
 def test_an_uplink_whose_gateway_s_clock_has_gone_back_gets_the_server_s_time(begin):
@@ -280,3 +277,19 @@ def test_an_uplink_keeps_its_gateway_s_time_unless_the_server_s_shows_that_wrong
     message = chirpstack("H1", own, {"strain": 601}, rxInfo=gateways)
     (verdict, *_) = heard(begin, lora("chirpstack"), message).run(20)
     assert verdict.time_ms == 1_805_961_600_000
+
+
+def test_a_held_line_gets_no_temperature_from_a_gauge_that_had_another_thermometer_then(
+    begin, path, tmp_path
+):
+    more = (
+        f'[sources.pier]\npaths = "{path}"\nsensor_column = "sensor"\nvalue_column = "value"\nthermometers = '
+    )
+    bench, _ = begin(more=more + '{S = ["H1"], T = ["H2"]}', columns={"per_kelvin": 5})
+    cells = "H1,651", "H2,702", "H9,709", "S,10", "T,20"
+    append(path, "time,sensor,value\n" + "".join(f"{TIME},{each}\n" for each in cells))
+    assert judged(bench) == [601, 602]
+    bench.save()
+    moved = more + '{T = ["H1", "H9", "H2"]}'
+    bench.revise(wired_site(tmp_path / "new", 9, more=moved, columns={"per_kelvin": 5}))
+    assert judged(bench) == [601, 602, 609]

@@ -35,8 +35,9 @@ from oddspan.feed.recall import Recalls
 from oddspan.feed.recovery import RevisionCopy
 from oddspan.feed.rounds import Rounds, Unread
 from oddspan.feed.sources import FeedOptions, Wiring, require_feedable
-from oddspan.feed.spool import FILE, FeedSpool
+from oddspan.feed.spool import FILE, FeedSpool, Layer
 from oddspan.feed.tails import Tails
+from oddspan.feed.thermometers import LentTemperatures
 from oddspan.net.config import Cluster
 from oddspan.protocol.messages import StationToGateway
 from oddspan.protocol.names import Names
@@ -259,6 +260,7 @@ class Feed:
     def _chart(self, history: History) -> None:
         self._rounds.revise(history, self._heard_s)
         intervals = self._rounds.intervals
+        self._lent = LentTemperatures(self._rounds.cells, intervals)
         self._pieces = PieceReader(intervals, self._wiring, self.notices, self._held, self._lacks_warmth)
 
     def _ways_to_miss(self) -> list[str]:
@@ -334,6 +336,8 @@ class Feed:
             elif stage == Stage.NEW and not overtakes:
                 cells.backlogs.end(layer, columns)
             cells.take(layer, taken, now_s, late_s, self._rounds.intervals, is_a_tail)
+        for each in (each for each in records if each.layer == Layer.READINGS):
+            self._lent.lend(each.taken, now_s)
         if has_pinned:
             self._unread = Unread.TIMELY
         elif portion.has_more and (records or stage == Stage.NEW):

@@ -1,0 +1,13 @@
+# An added gauge's held lines got no temperature
+
+**Found by** a model testing the feed.
+
+**How it showed.** A logger wrote a line for each gauge and one for their thermometer. A new gauge's lines were held until a revision added it. They then gave no reading.
+
+**Cause.** The thermometer's lines had been read, for the gauges that it had then, and deleted.
+
+**Fix.** Such a reading takes its round's temperature from the gauge that has had the thermometer longest (`thermometers.py`). Keeping every thermometer's lines would have cost each site for a rare case.
+
+**Cost.** It needs the round's records, which the spool keeps only up to its bound.
+
+**Test.** `test_a_held_line_gets_its_temperature_from_a_thermometer_s_own_line`.
