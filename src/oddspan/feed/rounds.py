@@ -182,10 +182,14 @@ class Rounds:
     def _backlog_start(self, due: list[OpenRound]) -> int:
         """The first round that is yet to be judged after these, if a backlog lies before the live ones."""
         sql = "SELECT place FROM rounds INDEXED BY unjudged WHERE opened_s IS NOT NULL AND place < ?"
-        bounds = self._pasts()[0].start, len(due) + _FEW_ROUNDS + 1
-        places = {place for (place,) in self._spool.db.execute(f"{sql} ORDER BY place LIMIT ?", bounds)}
-        places -= {this.place for this in due}
-        return min(places) if len(places) > _FEW_ROUNDS else sys.maxsize
+        db, live = self._spool.db, self._pasts()[0].start
+        rows = db.execute(f"{sql} ORDER BY place LIMIT ?", (live, len(due) + _FEW_ROUNDS + 1))
+        if len(places := {place for (place,) in rows} - {this.place for this in due}) <= _FEW_ROUNDS:
+            return sys.maxsize
+        (last,) = db.execute(f"{sql} ORDER BY place DESC", (live,)).fetchone()
+        ends = map(self.cells.load, (min(places), last))  # A new folder reads again what the log has.
+        has_news = any((~np.isnan(each.cells["value"][:, 0]) & ~each.covered).any() for each in ends)
+        return min(places) if has_news else sys.maxsize
 
     def _next_places(self, size: int) -> range:
         """Those whose rounds may now be made. They begin beyond the head if a live overload needs that."""

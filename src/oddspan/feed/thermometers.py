@@ -49,7 +49,7 @@ class LentTemperatures:
 
 
 def _gauges_by_thermometer(sites: Sequence[Site]) -> Iterator[dict[int, int]]:
-    """For each of the last revision: its gauges, each with the revision since which it has been that one's."""
+    """For each that the last revision has: its gauges, each with the revision since which it has had it."""
     since: dict[tuple[str, str], dict[str, int]] = {}
     for number, site in enumerate(sites):
         since = {
