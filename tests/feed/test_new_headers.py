@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness.feeds import append
+from harness.feeds import append, readings
 from oddspan.log.values import values_of
 
 OLD = "time,H1,H2,H3\n{0},601,602,603\n"
@@ -52,3 +52,14 @@ def test_a_number_in_only_fits_however_it_is_spelt(begin, path, cell, wanted):
 def test_a_remark_is_no_header_though_the_last_column_is_blank(begin, path, remark):
     texts = "time,H1,H2,note\n{0},601,602,\n", f"{remark}\n{{1}},611,612,\n"
     assert read(begin, path, 'ignore = ["note"]', *texts) == {"H1": 611, "H2": 612}
+
+
+@pytest.mark.parametrize("quote", ["", '"'], ids=["bare", "quoted"])
+@pytest.mark.parametrize("is_declared", [False, True])
+def test_a_first_record_with_a_very_long_cell_is_judged_or_held(begin, path, is_declared, quote):
+    more = f'[sources.pier]\npaths = "{path}"' if is_declared else "[readings]"
+    bench, logger = begin(at=2, more=f'{more}\nignore = ["wave"]')
+    lines = (f"{logger.stamp(n)},60{n},{quote}{'a' * 140_000}{quote}\n" for n in range(3))
+    append(path, "time,H1,wave\n" + "".join(lines))
+    found = [x for each in bench.run(30) for x in readings(each)]
+    assert found == [600, 601, 602] or (quote and bench.warning.endswith("revised: 3"))

@@ -237,7 +237,8 @@ class Heads:
             return tuple(cell.strip() for cell in split_row([line], declared.separator)[0])
 
         def describes(line: str) -> bool:
-            cells = split(line)
+            if not (cells := split(line)):  # It is blank, or has a cell that is too long for any unit.
+                return not line.strip()
             is_wordy = cells[:1] == ("TS",) or not any(map(of_a_record, cells))  # TOA5 allows the unit 1.
             return is_wordy and not self.is_header(None, line)
 
