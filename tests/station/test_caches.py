@@ -16,9 +16,9 @@ def test_no_cache_outlasts_records_that_have_changed_under_their_digests(tmp_pat
         if len(lives) == 1:
             raise LogExchanged(same_digests=True)
 
-    for name in snapshot.FILE, sensor_values.FILE, register.FILE:
+    for name in (caches := {snapshot.FILE, sensor_values.FILE, sensor_values.PLACES, register.FILE}):
         (tmp_path / name).touch()
     monkeypatch.setattr(process, "_serve", serve)
     monkeypatch.setattr(process, "load_site", lambda *_, **__: "site")
     asyncio.run(process._live(SimpleNamespace(site=None, gateways=0), "a", tmp_path, None))
-    assert lives == [{snapshot.FILE, sensor_values.FILE, register.FILE}, set()]
+    assert lives == [caches, set()]

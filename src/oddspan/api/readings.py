@@ -80,6 +80,17 @@ class ServedMoment(NamedTuple):
     size_bytes: int
 
 
+class Placed(NamedTuple):
+    """All that `SavedReadings` has worked out, for a log of so many rounds up to the `last` note."""
+
+    saved: int
+    last: Note | None
+    rows: bytearray
+    ahead: dict[int, int]
+    early_ms: bytes
+    early_rounds: bytes
+
+
 def batches(moments: Iterable[ServedMoment], most_bytes: int) -> Iterator[list[ServedMoment]]:
     """Each ends with the moment that takes it to that size."""
     batch, size_bytes = [], 0
@@ -124,6 +135,22 @@ class SavedReadings:
     def _late(self) -> LateVerdicts:
         """A view, which nothing may keep while `_rows` grows."""
         return np.frombuffer(self._rows, LATE_VERDICT)
+
+    @property
+    def taken(self) -> int:
+        return len(self._late)
+
+    def placed(self) -> Placed:
+        early = self._early_ms.tobytes(), self._early_rounds.tobytes()
+        return Placed(self._saved, self._last, self._rows, self._ahead, *early)
+
+    def take_up(self, placed: Placed) -> None:
+        """Of a log with the same rounds. `advance` forgets it again unless that has its last note too."""
+        self._forget()
+        self._take_rounds(placed.saved)
+        _, self._last, self._rows, self._ahead, *early = placed
+        self._early_ms, self._early_rounds = (array("q", each) for each in early)
+        self._numbers = array("q", self._late["note"].tobytes())
 
     def advance(self, saved: int, late: int) -> bool:
         """One step on the way to a log of so many rounds and late verdicts. Returns whether more remain."""

@@ -39,7 +39,7 @@ from oddspan.station.space import SpaceWatch
 
 log = logging.getLogger(__name__)
 
-CACHES: Final = "derived.sqlite", "values.sqlite", "exceedances.sqlite", "archive.sqlite"
+CACHES: Final = "derived.sqlite", "values.sqlite", "values.places", "exceedances.sqlite", "archive.sqlite"
 """The files that know their log only by its digests."""
 SWITCH_S: Final = 0.00005
 """After each socket call, the event loop waits this long to get the interpreter back from a busy thread.

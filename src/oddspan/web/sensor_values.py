@@ -12,6 +12,7 @@ import numpy as np
 from oddspan.api.backend import Backend
 from oddspan.api.columns import ValueColumns
 from oddspan.api.following import follow_log
+from oddspan.api.kept_readings import KeptReadings
 from oddspan.api.long import GAP, Body, Long
 from oddspan.api.models import SensorValue
 from oddspan.api.readings import SavedReadings, batches, own_readings
@@ -23,6 +24,7 @@ from oddspan.web.rendered import PAGE_BYTES
 from oddspan.web.turns import in_turn, lull
 
 FILE: Final = "values.sqlite"
+PLACES: Final = "values.places"
 MOST_BLOCKS: Final = 40
 """A page that has any values ends once so many blocks have been read for it."""
 TURN_BYTES: Final = 32 * 1024
@@ -44,6 +46,7 @@ class SensorValues:
         self._watch, self._views, self._readings = watch, views, readings
         self._entries = partial(saved_entries, backend)
         self._columns = ValueColumns(folder / FILE, VALUE_BLOCK, self._entries, readings)
+        self._kept = KeptReadings(folder / PLACES, readings, self._entries)
         self._blocks = 0
         """How many had ended when it last filed."""
 
@@ -55,7 +58,7 @@ class SensorValues:
     async def take_late(self) -> None:
         """Call this before asking for any values."""
         rounds, late = self._watch.rounds, self._watch.status.late + self._watch.status.fed
-        while await in_turn(self._readings.advance, rounds, late):
+        while await in_turn(self._kept.advance, rounds, late):
             pass
 
     def own(self, round: int) -> bytes:
