@@ -29,5 +29,4 @@ Every process also writes the addresses to `stations.json`, or its next start wo
 ## What it costs
 
 - A removed station that still runs stays connected for 30 s. Revoking its key shuts it out as before.
-- A host, feed or gateway that has restarted cannot tell which stations stay. It keeps a former one until that is away and all the listed ones are connected.
 - If such a peer has a wrong file, and reaches all of that file's stations but none of the true ones for 30 s, it drops the true ones until the file is mended.

@@ -584,6 +584,19 @@ def test_a_station_that_starts_before_the_new_log_s_first_does_not_keep_an_old_c
     assert stations.status("b").identity.log == "new"
 
 
+def test_empty_stations_take_a_copy_s_log_once_their_files_have_dropped_a_dead_station():
+    stations, _ = with_copy()
+    stations.retire("c")
+    for name in "ab":
+        stations.restore(name), stations.start(name)
+    stations.run(5)
+    assert not stations.status("a").identity
+    stations.edit_files("ab", "x")
+    assert (
+        stations.run_until(lambda: stations.status("a").rounds == stations.status("x").rounds, 5) is not None
+    )
+
+
 def test_a_copy_of_an_earlier_log_does_not_stop_an_empty_station_from_taking_the_new_one():
     stations = begun_anew_beside_a_copy()
     stations.heal()

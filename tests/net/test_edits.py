@@ -25,19 +25,19 @@ def settled(contacts, listed, up):
     return "".join(contacts.cluster.station_names)
 
 
-@pytest.mark.parametrize(
-    ("before", "listed", "up", "kept"),
-    [
-        ("ab", "de", "ab", "abde"),
-        ("ab", "de", "", "abde"),
-        ("ab", "de", "abde", "abde"),
-        ("abc", "ade", "abc", "abcde"),
-        ("abc", "ab", "ac", "abc"),
-        ("abc", "ab", "abc", "ab"),
-        ("abc", "abd", "ab", "abd"),
-        ("abc", "xy", "xy", "xy"),
-    ],
-)
+EDITS = [
+    ("ab", "de", "ab", "abde"),
+    ("ab", "de", "", "abde"),
+    ("ab", "de", "abde", "abde"),
+    ("abc", "ade", "abc", "abcde"),
+    ("abc", "ab", "ac", "abc"),
+    ("abc", "ab", "abc", "ab"),
+    ("abc", "abd", "ab", "abd"),
+    ("abc", "xy", "xy", "xy"),
+]
+
+
+@pytest.mark.parametrize(("before", "listed", "up", "kept"), EDITS)
 def test_a_host_drops_a_station_only_where_the_others_can_do_without_it(before, listed, up, kept):
     assert settled(Contacts(file(before)), file(listed), up) == kept
 
@@ -55,12 +55,19 @@ def test_a_host_keeps_a_station_through_a_short_cut():
     assert contacts.cluster.station_names == [*"abde"]
 
 
-@pytest.mark.parametrize(("up", "kept"), [("", "abde"), ("ab", "abde"), ("abde", "abde"), ("de", "de")])
-def test_a_host_that_restarts_keeps_its_former_stations_until_others_have_taken_over(tmp_path, up, kept):
-    asyncio.run(Contacts(structs.replace(file("ab"), file="cluster.toml"), tmp_path / "host")._remember())
-    contacts, started_s = Contacts(file("de"), tmp_path / "host"), time.monotonic()
+@pytest.mark.parametrize("had_taken_it", [False, True])
+@pytest.mark.parametrize(("before", "listed", "up", "kept"), EDITS)
+def test_a_restart_changes_nothing_in_which_stations_a_host_keeps(
+    tmp_path, had_taken_it, before, listed, up, kept
+):
+    before, listed = (structs.replace(file(names), file="cluster.toml") for names in (before, listed))
+    contacts = Contacts(before, tmp_path / "host")
+    for each in (before, listed)[: 1 + had_taken_it]:
+        contacts.take(each, up, time.monotonic())
+        asyncio.run(contacts._remember())
+    contacts, started_s = Contacts(listed, tmp_path / "host"), time.monotonic()
     for later_s in 1, 2 + LINGER_S:
-        contacts.take(file("de"), up, started_s + later_s)
+        contacts.take(listed, up, started_s + later_s)
     assert contacts.cluster.station_names == [*kept]
 
 

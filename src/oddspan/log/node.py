@@ -493,6 +493,8 @@ class ReplicaNode:
 
     def _hear(self, peer: str, beat: Heartbeat, now_s: float) -> None:
         replica, election, trust = self._replica, self._election, self._trust
+        if trust.identity is None:
+            replica.founders = self._listed  # Its file may have been edited since the start.
         if not trust.admits(peer, beat, self._repair.transfer, now_s):
             election.disputed |= beat.identity is not None
             election.beats.pop(peer, None)

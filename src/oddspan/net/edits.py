@@ -41,9 +41,10 @@ class Contacts:
         self._needed_s: dict[str, float] = {}
         self._folder = folder
         if folder:
-            with suppress(OSError, msgspec.DecodeError):
+            with suppress(OSError, msgspec.DecodeError, UnicodeDecodeError):
                 known = msgspec.json.decode((folder / ADDRESSES).read_bytes(), type=tuple[Station, ...])
                 self.cluster = structs.replace(cluster, stations=known)
+                self._before = self.cluster.station_names
             self.take(cluster, (), time.monotonic())
 
     async def follow(self, up: Collection[str]) -> AsyncIterator[None]:
@@ -59,9 +60,14 @@ class Contacts:
                 await self._remember()
 
     async def _remember(self) -> None:
-        if self._folder and self.listed.file and not self.listed.lockstep:
+        if self._folder and self._is_worth_keeping and self.listed.file and not self.listed.lockstep:
             with suppress(OSError):
                 await asyncio.to_thread(_write, self._folder, self.cluster.stations)
+
+    @property
+    def _is_worth_keeping(self) -> bool:
+        """With former stations it keeps those from before the edit, so that a restart repeats the edit."""
+        return self.cluster == self.listed
 
     def take(self, listed: Cluster, up: Collection[str], now_s: float) -> bool:
         """Returns whether anything has changed."""
@@ -121,6 +127,10 @@ class MemberContacts(Contacts):
     ) -> None:
         self._is_member, self._objection = is_member, objection
         super().__init__(cluster, folder)
+
+    @property
+    def _is_worth_keeping(self) -> bool:
+        return True
 
     def _needs(self, former: str, up: Collection[str]) -> bool:
         return self._is_member(former)
