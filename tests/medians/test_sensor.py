@@ -148,6 +148,36 @@ def test_only_the_blocks_that_recur_are_gaps_once_the_rounds_are_dated_earlier(r
     assert rig.found == {2: "NO_CLOCK", 3: 9, 4: 9, 5: "REVISED", 6: "REVISED", 7: "REVISED", 8: 9}
 
 
+def take_dated(rig, first_round, blocks, value):
+    """One round in each of these blocks."""
+    for number, block in enumerate(blocks, first_round):
+        rig.keeper.take(value, 20, RoundBlocks(number, block - 1, block, block + 1), None)
+
+
+def test_blocks_that_a_wrong_date_has_leapt_over_get_their_medians_once_it_is_corrected():
+    take_dated(rig := Rig(), 0, [5, 6, 900, 901], 3)
+    take_dated(rig, 4, range(6, 10), 9)
+    assert rig.found == {5: 3, 6: 3, 7: 9, 8: 9, 9: 9}
+
+
+@pytest.mark.parametrize("back", [0, 1, 2, 3, 4, 5])
+def test_rounds_that_are_played_again_around_an_earlier_dating_leave_the_same_gaps(back):
+    blocks = [5, 6, 7, 3, 4, 5, 6, 7, 8]
+    take_dated(rig := Rig(), 0, blocks, 3)
+    before = rig.found
+    rig.reboot()
+    take_dated(rig, back, blocks[back:], 3)
+    assert [rig.found[block] for block in range(3, 9)] == [before[block] for block in range(3, 9)]
+    assert [block for block in range(3, 9) if before[block] == 3] == [3, 4, 8]
+
+
+def test_medians_of_earlier_dates_are_read_out_though_later_ones_have_been():
+    take_dated(rig := Rig(), 0, [900, 901], 3)
+    rig.keeper.read_out()
+    take_dated(rig, 2, [5, 6], 9)
+    assert [each.block for each in rig.keeper.read_out().medians if not each.gap] == [5, 6]
+
+
 def test_a_sensor_sends_the_last_day_once_a_day_and_nothing_before_its_first_block():
     rig, notes = Rig(120), {}
     for number in range(3 * 720):

@@ -6,7 +6,7 @@ orders what has not come. So the sensor need not remember what it has sent.
 
 from array import array
 from collections.abc import Sequence
-from typing import Final
+from typing import Final, NamedTuple
 
 import numpy as np
 from msgspec import Struct
@@ -28,6 +28,8 @@ _NOTE_BYTES: Final = 64
 """A note of so many fits a cell beside the round's values."""
 _FRESH_READINGS: Final = 128
 _MEDIAN_BYTES: Final = 12
+_KEPT_STRETCHES: Final = 16
+"""The medians of older ones have been saved, and those stand."""
 
 
 class StepCounts:
@@ -65,6 +67,16 @@ class StepCounts:
         return int(half_steps(np.array(steps, np.float64)[:, None])[0]) if steps else None
 
 
+class BlockStretch(NamedTuple):
+    """Blocks in which a sensor has read, one after another."""
+
+    first: int
+    last: int
+    first_round: int
+    last_round: int
+    """Those in which it began these two."""
+
+
 class MedianFlash(Struct, array_like=True):
     resolution: float
     """As installed. A calibration has its own."""
@@ -73,8 +85,8 @@ class MedianFlash(Struct, array_like=True):
     """The last block that was taken by cable."""
     first: int | None = None
     """The block in which it first sampled."""
-    redated: tuple[int, int] | None = None
-    """The round from which dates have gone back, and the last block that it had read in before that."""
+    stretches: list[BlockStretch] = []
+    """In the order of their rounds. A new one begins whenever the date jumps, forward or back."""
 
 
 class OpenBlock(Struct, array_like=True):
@@ -140,8 +152,6 @@ class MedianKeeper:
             is_replayed = (number + 1, block) == (self._next, self._block)
             if is_replayed and np.array_equal((value, celsius), self._last, equal_nan=True):
                 return
-            if number >= self._next > 0 and block < self._block:
-                self._flash.redated = number, max(self._block, self._last_recurring(number) or self._block)
             if is_next and self._versions:  # The rounds have paused, so it could not foresee the block's end.
                 self._keep(self._median(self._versions))
             self._begin(blocks, version, is_whole=is_next or not number)
@@ -166,6 +176,8 @@ class MedianKeeper:
         flash, medians = self._flash, self._flash.medians
         while medians and medians[-1].block > blocks.block:
             medians.pop()
+        if flash.read_out is not None and flash.read_out > blocks.block:
+            flash.read_out = medians[-1].block if medians else None
         flash.first = blocks.block if flash.first is None else flash.first
         for missed in () if is_whole else (min(flash.first, blocks.before), blocks.before):
             if not medians or medians[-1].block < missed:
@@ -173,13 +185,18 @@ class MedianKeeper:
                 self._keep(SensorMedian(missed, version, gap=gap))
         self._values, self._celsius = StepCounts(), StepCounts()
         self._versions = None if medians and medians[-1].block == blocks.block else (version, version)
-        last = self._last_recurring(blocks.round)
-        if self._versions and last is not None and flash.first <= blocks.block <= last:
+        self._note_block(blocks.round, blocks.block)
+        if self._versions and any(each.first <= blocks.block <= each.last for each in flash.stretches[:-1]):
             self._keep(SensorMedian(blocks.block, version, gap=MedianGap.REVISED))
 
-    def _last_recurring(self, number: int) -> int | None:
-        redated = self._flash.redated
-        return redated[1] if redated and redated[0] <= number else None
+    def _note_block(self, number: int, block: int) -> None:
+        stretches = [each for each in self._flash.stretches if each.first_round < number]
+        own = stretches[-1] if stretches else None
+        if own and own.first <= block <= own.last + 1 and (block >= own.last or number <= own.last_round):
+            stretches[-1] = own if block == own.last else own._replace(last=block, last_round=number)
+        else:
+            stretches.append(BlockStretch(block, block, number, number))
+        self._flash.stretches = stretches[-_KEPT_STRETCHES:]
 
     def _median(self, versions: tuple[int, int]) -> SensorMedian:
         head = self._block, versions[0], versions[1] - versions[0]
