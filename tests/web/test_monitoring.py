@@ -174,7 +174,11 @@ def test_a_lone_station_refills_a_restarted_manager(manager, tmp_path, impatient
         until(lambda: len(manager.firing()) == 2 and manager.firing("OddspanNotSaving"))
 
 
-def test_a_rise_that_only_a_lone_station_knows_of_is_not_resolved_by_the_others(manager, tmp_path, impatient):
+def test_a_rise_that_only_a_lone_station_knows_of_is_not_resolved_by_the_others(
+    manager, tmp_path, impatient, monkeypatch
+):
+    """The lone station sends each of its alerts once, so it may revive one until the others look again."""
+    monkeypatch.setattr(alertmanager, "REFRESH_S", 1)
     with served(site := small_site(tmp_path), tmp_path, 2, alertmanagers=[manager.url]) as cluster:
         cluster.save(outliers={4: (4026, 50), 6: (4026, 50)}, times=3)
         until(lambda: post(cluster.urls[1], "acknowledge").is_success)
@@ -183,8 +187,8 @@ def test_a_rise_that_only_a_lone_station_knows_of_is_not_resolved_by_the_others(
         cluster.pending += [decide(site, number, {4: (9000, 5000)}) for number in (3, 4, 5)]
         until(lambda: len(manager.firing()) == 2)
         post(cluster.urls[0], "acknowledge", "outlier-6-2").raise_for_status()
-        until(lambda: len(manager.firing()) < 2)
-        assert [each["annotations"]["value"] for each in manager.firing()] == ["900"]
+        (left,) = until(lambda: len(firing := manager.firing()) < 2 and [firing])
+        assert [each["annotations"]["value"] for each in left] == ["900"]
 
 
 def test_the_alert_of_an_alarm_that_a_restore_has_lost_ends_and_says_so(manager, tmp_path):
