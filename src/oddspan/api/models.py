@@ -276,6 +276,7 @@ class SiteInfo:
     `interval_seconds` is the site's time from one round to the next. Records that were logged by the hour are
     played one a round, so it may exceed `round_seconds`. `slow` is as in its `Revision`.
     Fed channels beside a mesh have rounds of `fed_seconds`, and `fed_sensors` of all the `sensors`.
+    A site is `wired` if it has no radios.
     """
 
     name: str
@@ -289,6 +290,7 @@ class SiteInfo:
     slow: list[tuple[int, int, int]] = field(default_factory=list)
     fed_seconds: float | None = None
     fed_sensors: int = 0
+    wired: bool = False
 
 
 @dataclass(frozen=True)

@@ -199,6 +199,7 @@ class Views:
             self.slow,
             site.side(True).round_seconds if site.has_sides else None,
             count_of(site.fed),
+            site.wired,
         )
 
     @cached_property

@@ -126,11 +126,12 @@ function aboutAbsence(alarm, { newest }) {
 }
 
 function aboutDrift(alarm, { newest }) {
-  const { id, drifts } = alarm;
+  const { id, drifts, sensors } = alarm;
+  const named = drifts.length > 0 ? { ...sensors, names: drifts.map(({ sensor }) => sensor) } : sensors;
   return [
     h("strong", null, alarmTitle(alarm)),
-    drifts.length > 0 && driftWords(drifts[0]),
-    [namedSensors(alarm), "Raised ", ago(alarm.raised_round, alarm.raised, newest, id)],
+    ...drifts.slice(0, MOST_NAMES).map(driftWords),
+    [namedSensors({ id, sensors: named }), "Raised ", ago(alarm.raised_round, alarm.raised, newest, id)],
     alarm.cleared !== null && ["Cleared ", ago(alarm.cleared_round, alarm.cleared, newest, id)],
   ];
 }

@@ -2,7 +2,7 @@
 
 import { chart, scale } from "./canvas.js";
 import { byId, fill, h, note } from "./dom.js";
-import { day } from "./format.js";
+import { count, day, plural } from "./format.js";
 import { lines, timeAxis } from "./trend.js";
 
 const MARGIN = { left: 52, right: 10, top: 20, bottom: 22, between: 10 };
@@ -14,8 +14,22 @@ const INTERVALS = [
   { weeks: 260, name: "1d", ms: 6 * BLOCK_MS, words: "each day" },
   { weeks: Infinity, name: "1w", ms: 42 * BLOCK_MS, words: "each week" },
 ];
+const GAPS = {
+  no_reading: "without a reading",
+  restarted: "after a restart",
+  no_clock: "without the mesh’s time",
+  revised: "around a revision",
+  no_room: "whose readings were not all kept",
+};
 
-const path = (names, interval) => `/api/archive?${new URLSearchParams([...names.map((name) => ["sensor", name]), ["interval", interval]])}`;
+const path = (names, ...more) => `/api/archive?${new URLSearchParams([...names.map((name) => ["sensor", name]), more])}`;
+
+function gapWords(gaps) {
+  const counts = new Map();
+  for (const { reason } of gaps) counts.set(reason, (counts.get(reason) ?? 0) + 1);
+  const reasons = [...counts].map(([reason, blocks]) => `${count(blocks)} ${GAPS[reason] ?? reason}`);
+  return `${plural(gaps.length, "block")} of four hours ${gaps.length === 1 ? "has" : "have"} no median: ${reasons.join(", ")}.`;
+}
 
 /** From one point to the next, so that neither creep nor a step bends it. */
 function perKelvin(rows) {
@@ -49,7 +63,7 @@ const show = chart(byId("archive-chart"), draw);
 
 let drawn = {};
 
-function showRows(rows, names, { unit }, interval) {
+function showRows(rows, gaps, names, { unit }, interval) {
   const times = [...new Set(rows.map(({ time }) => time))];
   const series = names.map((name) => {
     const own = new Map(rows.filter(({ sensor }) => sensor === name).map((row) => [row.time, row]));
@@ -69,6 +83,7 @@ function showRows(rows, names, { unit }, interval) {
     byId("archive-notes"),
     h("ul", { class: "legend" }, names.map(entry)),
     note(`Medians of ${interval.words}, from ${day(times[0])} to ${day(times.at(-1))}.`),
+    gaps?.length > 0 && note(gapWords(gaps)),
   );
 }
 
@@ -76,12 +91,13 @@ function showRows(rows, names, { unit }, interval) {
 export function showArchive(place, trend, { want, newest, notes }) {
   const isEmpty = !place || drawn.name !== place.name;
   const version = isEmpty ? notes : `${Math.floor(Date.parse(newest?.time) / BLOCK_MS)} ${Math.floor(Date.now() / REFRESH_MS)}`;
-  const weeks = place && want("the sensor’s archive", path([place.name], "1w"), version).value;
+  const weeks = place && want("the sensor’s archive", path([place.name], "interval", "1w"), version).value;
   const names = trend?.series.map((each) => each.place.name);
   const interval = weeks?.length > 0 && INTERVALS.find((each) => weeks.length <= each.weeks);
-  const rows = interval && names && want("its neighbours’ archive", path(names, interval.name), version).value;
+  const rows = interval && names && want("its neighbours’ archive", path(names, "interval", interval.name), version).value;
+  const gaps = interval && want("the sensor’s gaps", path([place.name], "form", "gaps"), version).value;
   byId("archive").hidden = isEmpty && !rows;
-  if (!rows?.length || rows === drawn.rows) return;
-  drawn = { name: place.name, rows };
-  showRows(rows, names, place.channel, interval);
+  if (!rows?.length || (rows === drawn.rows && gaps === drawn.gaps)) return;
+  drawn = { name: place.name, rows, gaps };
+  showRows(rows, gaps, names, place.channel, interval);
 }

@@ -100,6 +100,7 @@ function showBatteries(batteries, site) {
 }
 
 export function showHealth(health, site) {
+  byId("health").hidden = Boolean(site.wired);
   const charge = health?.batteries && leastCharge(health.batteries);
   showBatteries(health?.batteries, site);
   const reported = health?.round != null;

@@ -173,8 +173,8 @@ const TABS = [
     size: ({ works }) => works?.filter(({ state }) => state !== "over").length || null,
     content: worksList,
   },
-  { title: "Links", size: () => null, content: ({ mesh, selected }) => mesh.linkList(selected), ofNow: true },
-  { title: "Batteries", size: () => null, content: ({ mesh, selected }) => mesh.batteryList(selected), ofNow: true },
+  { title: "Links", size: () => null, content: ({ mesh, selected }) => mesh.linkList(selected), ofNow: true, when: ({ site }) => !site.wired },
+  { title: "Batteries", size: () => null, content: ({ mesh, selected }) => mesh.batteryList(selected), ofNow: true, when: ({ site }) => !site.wired },
   { title: "Late", size: ({ status }) => status.late, content: lateList, when: ({ status }) => status?.late > 0 },
   {
     title: "Pending",

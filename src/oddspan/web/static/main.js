@@ -213,7 +213,7 @@ function renderSite(site, chosen, stale) {
   const past = gauge && want("the sensor’s past", pastPath(place.name), version).value;
   const snapshots = want("the snapshots", "/api/snapshots", version).value;
   showTrend(gauge, { trend: withRises(withPast(trend, past), place?.name, episodes), snapshots, watched, pinned, chosen, act });
-  showPast(gauge?.channel.fed ? undefined : gauge, past, { newest: saved, intervalSeconds: site.interval_seconds, act, changed });
+  showPast(site.wired || gauge?.channel.fed ? undefined : gauge, past, { newest: saved, intervalSeconds: site.interval_seconds, act, changed });
   showArchive(gauge, trend, { want, newest: stream.newest, notes: status?.notes });
   showSnapshots({
     ...{ listed: snapshots, round: scene?.view.round ?? undefined, held: round, selected: place?.name, alarms, stale },
