@@ -8,6 +8,8 @@
 
 **Fix.** The two values are compared across revisions. It is a leap if both the raw and the zeroed value have leapt, as a recalibration moves only the one, and a new gauge only the other.
 
+**The same mistake elsewhere.** A late verdict under an earlier revision was passed over whole, so an alarm that it raised had no values from its rise, and stayed `unknown` or `not back`. It now counts for the sensors that both revisions read alike.
+
 **Cost.** None was measured.
 
-**Tests.** `test_a_revision_of_something_else_keeps_the_value_from_before_a_leap` and `test_an_added_gauge_does_not_change_whether_another_sensor_is_back`.
+**Tests.** `test_a_revision_of_something_else_keeps_the_value_from_before_a_leap`, `test_a_mended_sensor_is_back_though_its_failure_came_late_and_after_a_revision` and `test_an_added_gauge_does_not_change_whether_another_sensor_is_back`.

@@ -241,6 +241,23 @@ def test_a_mended_sensor_is_back_though_its_sound_readings_came_after_its_rise(t
         assert resettable(cluster)["S4"]["back"] == "back"
 
 
+def test_a_mended_sensor_is_back_though_its_failure_came_late_and_after_a_revision(tmp_path):
+    site = random_site(tmp_path / "site", sensors=40, channels={"strain": {"k": 3, "threshold": D, "top": 5}})
+    steps = np.full((40, 40), 600.0)
+    steps[5:12, 4] += 10 * D
+    judge = CentralJudge(site)
+    made = [judge.decision(n, row, judge.distances(row[None])[0], None) for n, row in enumerate(steps)]
+    with served(site, tmp_path) as cluster:
+        for number in range(40):
+            if number == 15:
+                cluster.edit(toml={"top = 5": "top = 7"})
+            own = decide(site, number, unreached=[(0, 40)]) if 5 <= number < 12 else made[number]
+            cluster.save(replace(own, revision=cluster.site.revision))
+            for late in made[5:12] if number == 17 else ():
+                cluster.save_late(replace(late, time_ms=int(1000 * START.timestamp()) + 30_000 * late.round))
+        assert resettable(cluster)["S4"]["back"] == "back"
+
+
 def test_alarms_of_a_release_that_kept_no_moves_are_never_called_back_without_a_baseline(
     tmp_path, monkeypatch
 ):
@@ -281,6 +298,33 @@ def test_under_the_bridges_weather_a_bulk_reset_ends_no_damage_and_nearly_all_of
     assert "back" not in marks["damaged before it rose in a flood"]
     assert marks["repaired"].count("back") >= len(marks["repaired"]) - 1
     assert marks["sound, in a flood"].count("not back") <= 0.02 * len(marks["sound, in a flood"])
+
+
+@pytest.mark.parametrize("seed", [30082, 30146], ids=["lorries pass the threshold", "the witnesses change"])
+def test_a_raw_flood_on_a_mesh_leaves_few_sound_sensors(tmp_path, seed):
+    sound = [each.back for each in outcomes(tmp_path, seed) if each.kind == "sound, in a flood"]
+    assert len(sound) > 30 and sound.count("not back") <= 0.02 * len(sound)
+
+
+@known_issue("without a baseline or a value from before its damage, it reads like a sound sensor")
+def test_a_reset_of_a_flood_s_unknown_alarms_ends_none_of_a_sensor_that_was_damaged_before(tmp_path):
+    found = [each for each in outcomes(tmp_path, 30050) if each.kind == "damaged before it rose in a flood"]
+    assert found and "back" not in [each.back for each in found]
+    with symptom():
+        assert {each.back for each in found} == {"not back"}
+
+
+@known_issue("on a mesh, the only witnesses of the heat are the neighbours")
+def test_a_sensor_whose_neighbours_have_crept_with_it_on_a_mesh_is_not_back(tmp_path):
+    with served(small_site(tmp_path, 400), tmp_path) as cluster:
+        cluster.save(values=[Value(each, 3000, 1) for each in (2, 4, 6, 8)])
+        for step in range(-12, 21):
+            near = [Value(each, 3000 + SETTLED * max(step, 0) // 20, 1) for each in (2, 6, 8)]
+            cluster.save(outliers={4: (3000 + 4 * SETTLED, 3 * SETTLED)}, values=near)
+        cluster.save(values=[Value(4, 3000 + SETTLED, 1), *near], times=12)
+        said = resettable(cluster)["S4"]["back"]
+    with symptom():
+        assert said == "not back"
 
 
 def test_a_sensor_that_settles_off_with_its_neighbours_on_a_mesh_is_not_back(tmp_path):

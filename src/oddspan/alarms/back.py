@@ -66,7 +66,10 @@ class _Present(NamedTuple):
         centre = median([each for _, each in heard] or [value])
         offset = median([own - each for own, each in heard] or [value])
         last, weather = recent[-1]
-        stray = last - weather.centre - offset if weather and weather.centre is not None else last - value
+        # On a mesh the witnesses change, and their centre with them.
+        stray = (
+            last - weather.shift - median(a - b.shift for a, b in recent if b) if weather else last - value
+        )
         if level is None or not evidence.is_witnessed:
             return cls(value, centre, offset, None, None, stray=stray)
         weathers = [each for _, each in recent if each]

@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 
 from oddspan.alarms.events import Rise
 from oddspan.alarms.marks import Course, ListedReading, Terms, outlier_terms
-from oddspan.alarms.samples import SENSOR, VALUE, Table, find, scales_of, under
+from oddspan.alarms.samples import SENSOR, VALUE, Table, find, scales_of, steps_under, under
 from oddspan.alarms.stretches import is_among
 from oddspan.alarms.witnesses import VALUES, Weather, Witnesses, still_rounds, witnesses_of
 from oddspan.site.model import Site
@@ -135,11 +135,20 @@ class Moves(Struct, omit_defaults=True):
         alarmed: dict[int, Course],
         rises: list[Rise],
         site: Site,
+        latest: Site,
         instant: int,
     ) -> None:
         """`is_calm` marks the values of sound sensors, if the verdict has every value."""
         if self.revision is not None and site.revision < self.revision:
-            return
+            if latest.revision < self.revision:
+                return
+            then, site = site, under(latest, self.revision)  # Of a late verdict, what still means the same.
+            is_alike = site.measures(values[SENSOR])
+            own = values[SENSOR, is_alike]
+            is_alike[is_alike] = (then.gauging(own) == site.gauging(own)).all(axis=0)
+            is_alike &= np.isfinite(steps_under(values, site, site))
+            values, is_calm = values[:, is_alike], None if is_calm is None else is_calm[is_alike]
+            rises = [each for each in rises if each.alarm.sensor in values[SENSOR]]
         if self.traces.keys() - alarmed.keys():
             self.traces = {sensor: own for sensor, own in self.traces.items() if sensor in alarmed}
         if is_calm is None and not (alarmed or self.usual):

@@ -193,7 +193,13 @@ class OutlierAlarms(Struct, omit_defaults=True):
         is_calm = self._note_values(verdict.values, listed, at, site)
         alarmed = {sensor: self.courses.of[sensor] for sensor in self.cases}
         self.moves.take(
-            verdict.values, is_calm if verdict.is_whole else None, alarmed, news.rises, site, at.instant
+            verdict.values,
+            is_calm if verdict.is_whole else None,
+            alarmed,
+            news.rises,
+            site,
+            verdict.latest,
+            at.instant,
         )
         self._close_spells(decision, site, at, heed, news)
         alone = {s: each for s, each in listed.items() if s not in verdict.among_failed}

@@ -23,6 +23,9 @@ VALUES: Final = 9
 _LEAST_WITNESSES: Final = 3
 _STILL_S: Final = 1800
 """Heat moves a channel little in this time, so a shift or a witness's reading stands for as long."""
+_USUAL_STEPS: Final = 32
+_LEAP_STEPS: Final = 6
+"""A leap is also so many times the mean of so many steps, or noise would leap under too low a threshold."""
 
 
 class Testimony(Struct, array_like=True):
@@ -56,6 +59,9 @@ class Witnesses(Struct, omit_defaults=True):
     said: dict[int, Testimony] = field(default_factory=dict)
     scatters: list[tuple[float, float]] = field(default_factory=list)
     """At the last instants: how far a witness usually lay from the shift, and from the centre."""
+    steps: int = 0
+    usual_step: float = 0
+    """How often the shift has been found anew, and by how much it usually changed."""
 
     def take(
         self, values: dict[int, float], instant: int, still: int, count: int, leap: float
@@ -92,13 +98,15 @@ class Witnesses(Struct, omit_defaults=True):
     def _weigh(self, said: list[Testimony], instant: int, leap: float) -> Weather:
         changes, values = [each.change for each in said], [each.value for each in said]
         shift, centre = median(changes), median(values)
-        step = shift - self.last.shift
+        step, leap = shift - self.last.shift, max(leap, _LEAP_STEPS * self.usual_step)
         weather = Weather(shift, centre, self.last.heat + (step if abs(step) < leap else 0))
         if (newest := max(each.instant for each in said)) >= self.known:
             self.known, self.last = newest, weather
         if newest == instant:
             scatter = _scatter(changes, weather.shift), _scatter(values, centre)
             self.scatters = [*self.scatters, scatter][-VALUES:]
+            self.steps = min(self.steps + 1, _USUAL_STEPS)
+            self.usual_step += (min(abs(step), leap) - self.usual_step) / self.steps
         return weather
 
 
