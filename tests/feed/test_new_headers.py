@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness.feeds import append, readings
+from harness.feeds import append, readings, wired_site
 from oddspan.log.values import values_of
 
 OLD = "time,H1,H2,H3\n{0},601,602,603\n"
@@ -63,3 +63,16 @@ def test_a_first_record_with_a_very_long_cell_is_judged_or_held(begin, path, is_
     append(path, "time,H1,wave\n" + "".join(lines))
     found = [x for each in bench.run(30) for x in readings(each)]
     assert found == [600, 601, 602] or (quote and bench.warning.endswith("revised: 3"))
+
+
+def test_a_remark_that_a_wrong_declaration_took_for_a_header_is_handed_on_to_no_later_file(
+    begin, path, tmp_path
+):
+    source = f'[sources.pier]\npaths = "{path}*"\n'
+    bench, logger = begin(at=3, more=source + 'separator = "|"')
+    for record, above in enumerate(["time,H1,H2\n", "restarted at this time,H1\n", ""]):
+        append(path, f"{above}{logger.stamp(record)},60{record},600\n")
+        assert bench.run() == []
+        path.rename(f"{path}.{record}")
+    bench.revise(wired_site(tmp_path / "revised", more=source))
+    assert [readings(each)[0] for each in bench.run(30)] == [600, 601, 602]

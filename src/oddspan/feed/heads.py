@@ -32,6 +32,10 @@ LIKE_A_RECORD: Final = re.compile(r"\d:\d\d|\d{8}|^\W*\d|[,;\t|] *-?\d[\d.]*\s*$
 _A_TITLE: Final = re.compile(r"\W*(TOA5|TOACI1|TOB\d)\b")
 _OF_A_CUT: Final = re.compile(r"[\0\x1a]|(^|[,;\t])\W*\d")
 _ABOVE: Final = "this line lies above first_row, which may be meant for another logger; take first_row out"
+_HAND_ON: Final = """
+UPDATE openings SET earlier = ?4 WHERE stream = ?1 AND row > ?2 AND earlier != '' AND instr(?3, earlier) = 1
+"""
+"""Under a declaration that could read no head, a remark may have passed for one."""
 _TIDY: Final = f"""
 DELETE FROM openings WHERE rowid NOT IN (
     SELECT own.rowid FROM (SELECT stream, row FROM cursors UNION SELECT stream, row FROM pieces) AS unread
@@ -130,6 +134,8 @@ class Heads:
         """It is kept for as long as the proposer stays the same."""
         before = self._head(file, lines_of(earlier), True) if earlier else ""
         span, own = self._span(file, file.row, lines_of(text)[: stop and stop - file.row], before, stop)
+        if own is None and isinstance(before, Head):
+            self._db.execute(_HAND_ON, (file.stream, file.row, text, earlier))
         return span, earlier if own is None else "".join(own)
 
     def _span(
