@@ -76,3 +76,11 @@ def test_a_remark_that_a_wrong_declaration_took_for_a_header_is_handed_on_to_no_
         path.rename(f"{path}.{record}")
     bench.revise(wired_site(tmp_path / "revised", more=source))
     assert [readings(each)[0] for each in bench.run(30)] == [600, 601, 602]
+
+
+def test_records_under_a_new_header_are_read_though_a_known_one_soon_follows(begin, path):
+    bench, logger = begin(at=3)
+    append(path, OLD.format(logger.stamp(0)))
+    bench.run(30)
+    append(path, f"time,H3,H2,H1\n{logger.stamp(1)},603,602,601\n{OLD.format(logger.stamp(2))}")
+    assert [*map(readings, bench.run(30))] == [[601, 602, 603]] * 2

@@ -3,6 +3,7 @@
 import pytest
 
 from harness.feed_damage import damage
+from harness.feed_tails import play_tails
 from harness.feed_trials import Trial, trial_of
 from harness.limit_trials import LimitTrial
 from harness.slices import small_slices
@@ -104,3 +105,8 @@ def test_each_record_is_judged_once_or_held_though_every_backlog_takes_many_slic
 def test_each_overload_is_listed_in_time_though_every_delivery_takes_many_slices(tmp_path, seed):
     with small_slices(seed):
         LimitTrial(seed, tmp_path).play()
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_backlog_gives_the_same_readings_with_its_end_first_though_its_headers_change(tmp_path, seed):
+    play_tails(seed, tmp_path)

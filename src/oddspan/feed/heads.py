@@ -211,11 +211,23 @@ class Heads:
         try:
             if declared := self._pins.declared(piece):
                 return self._declared_head(declared, opening, is_top)
-            pin = self._pins.of_table(piece, opening)
+            pin = self._pins.of_table(piece, self._first_table(opening))
             top = [*map(str.strip, opening)].index(pin.header) if pin.header else -1
             return self._head_at(pin, opening, top, is_top)
         except UserError as error:
             return str(error)
+
+    def _first_table(self, opening: list[str]) -> list[str]:
+        """Up to a further header, which may be better known than the first."""
+        has_header = has_record = False
+        for index, line in enumerate(opening):
+            if A_STAMP.search(line):
+                has_record = has_header
+            elif self.is_header(None, line):
+                if has_record:
+                    return opening[:index]
+                has_header = True
+        return opening
 
     def _declared_head(self, declared: Declaration, opening: list[str], is_top: bool) -> Head:
         """Its header is in `header_row`, or else is the first line with the time's heading."""
