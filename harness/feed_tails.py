@@ -54,8 +54,8 @@ class _Logger:
 
 
 def _played(seed, folder, has_tails):
-    folder.mkdir()
-    logger = _Logger(seed, path := folder / "pier.csv")
+    (folder / "logger").mkdir(parents=True)  # A feed would follow its content into a folder right beside.
+    logger = _Logger(seed, path := folder / "logger" / "pier.csv")
     source = f'[sources.pier]\npaths = "{path}*"\nformat = "{"toa5" if logger.is_toa5 else "csv"}"'
     site = wired_site(folder / "site", 4, more=f"high_high = 800\n{source * logger.is_declared}")
     sources = [] if logger.is_declared else [f"{path}*"]
