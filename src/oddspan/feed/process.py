@@ -122,7 +122,6 @@ class Feed:
         self._gathering: list[FileSources | MqttSource] = []
         """Those that have more to give at once."""
         self._unread = Unread.NOTHING
-        self._tails = Tails(spool.db, lambda: self._rounds.cells.begin_tail())
 
     @property
     def _sources(self) -> list[FileSources | MqttSource]:
@@ -260,6 +259,8 @@ class Feed:
     def _chart(self, history: History) -> None:
         self._rounds.revise(history, self._heard_s)
         intervals = self._rounds.intervals
+        # What is a header depends on the declarations, so each backlog is skimmed anew.
+        self._tails = Tails(self._spool.db, self._rounds.cells.begin_tail)
         self._lent = LentTemperatures(self._rounds.cells, intervals)
         self._pieces = PieceReader(intervals, self._wiring, self.notices, self._held, self._lacks_warmth)
 
@@ -299,7 +300,8 @@ class Feed:
         with _uncollected(), self._spool.transaction():
             self.is_behind = (held := queues.held_portion(db)).has_more
             self._read(held, Stage.AGAIN, now_s)
-            if tails := [] if is_copying else self._tails.pieces(self._pieces.skimmer()):
+            is_early = is_copying or self._spool.state.phase_us is None  # The first records time the rounds.
+            if tails := [] if is_early else self._tails.pieces(self._pieces.skimmer()):
                 self._read(queues.Portion(tails), Stage.NEW, now_s, overtakes=True, is_a_tail=True)
             *unfinished, rest = queues.new_portions(db, COPYING_SHARE if is_copying else 1)
             for portion in unfinished:

@@ -1,8 +1,7 @@
 """The end of a long queue is read first, as a logger's live records come right behind its own backlog.
 
-A line's meaning depends on the header above it. So a file's *tail* goes first only once its stream's first
-piece has been read, and `skim.py` has noted the headers between them. Messages have none to wait for. All
-that a stream gets afterwards follows its tail.
+A line's meaning depends on the header above it. So a file's *tail* goes first only once `skim.py` has noted
+the headers before it. Messages have none to wait for. All that a stream gets afterwards follows its tail.
 """
 
 import sqlite3
@@ -13,7 +12,7 @@ from typing import Final
 from oddspan.feed import queues
 from oddspan.feed.held import Stage
 from oddspan.feed.queues import UNREAD, Queued
-from oddspan.feed.spool import FILE_ROWS, MESSAGE, Piece
+from oddspan.feed.spool import MESSAGE, Piece
 
 LONG_BYTES: Final = 2 << 20
 LONG_PIECES: Final = 20_000
@@ -40,8 +39,6 @@ class _Tail:
     taken: int = 0
     """The last piece that it has given in this slice. That may have to stay."""
     has_begun: bool = False
-    has_first: bool = False
-    """It has given its stream's first piece."""
 
 
 class Tails:
@@ -74,17 +71,14 @@ class Tails:
             elif tail.taken:
                 sql = f"SELECT id {_IN_STREAM} AND id <= ? ORDER BY id DESC"
                 (last,) = self._db.execute(sql, (*key, tail.taken)).fetchone() or (0,)
-                self._tails[key] = _Tail(last, last, has_begun=True, has_first=True)
+                self._tails[key] = _Tail(last, last, has_begun=True)
         return bool(self._tails)
 
     def _of(self, key: _Key, tail: _Tail, skims: Callable[[Piece], bool]) -> list[Queued]:
         db, is_a_file = self._db, key[1] != MESSAGE
         if is_a_file:
-            sql = f"SELECT min(row), max(row), sum(length(body) * (id > ?)) {_IN_STREAM}"
-            first, last, size = db.execute(sql, (tail.after, *key)).fetchone()
-            if (first % FILE_ROWS == 1 and not tail.has_first) or (first == last and not tail.after):
-                tail.has_first = True
-                return queues.portion(db, f"{_IN_STREAM} ORDER BY id LIMIT 1", key).pieces
+            sql = f"SELECT total(length(body)) {_IN_STREAM} AND id > ?"
+            (size,) = db.execute(sql, (*key, tail.after)).fetchone()
             if size > LONG_BYTES:  # A further backlog has come behind it.
                 tail.after, tail.has_begun = 0, False
         if not tail.after:
