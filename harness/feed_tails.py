@@ -32,7 +32,8 @@ class _Logger:
         self._draw.shuffle(self._names)
         if not self.is_toa5:
             return f"time,{','.join(self._names)}\n"
-        return f'"TOA5","Pier","CR1000X","4711"\nTIMESTAMP,{",".join(self._names)}\nTS{",ue" * 4}\n{",Smp" * 4}\n'
+        title = '"TOA5","Pier","CR1000X","4711"'
+        return f"{title}\nTIMESTAMP,{','.join(self._names)}\nTS{',ue' * 4}\n{',Smp' * 4}\n"
 
     def _line(self, record):
         values = {name: 100 * int(name[1]) + record % 97 for name in self._names}
