@@ -89,7 +89,7 @@ Reading a tail first changed answers in three ways. `benchmarks.feed_trials` sho
 Four more were found later, each where something depended on the order of reading: [a round's nearest record](bugs/backlog-left-a-round-a-record-that-was-not-its-nearest.md),
 [refused rounds](bugs/unread-rounds-were-refused.md), [a further header](bugs/tail-was-read-under-the-old-header.md) and [a stand-in](bugs/stand-in-was-held-as-a-namesake.md).
 
-The telling `leap` holds rounds that are passed over against the truth. Like late records, they may raise an alarm some rounds later, and a report counts their time as an outage.
+The telling `leap` holds rounds that are passed over against the truth. Like late records, they may raise an alarm some rounds later.
 
 ## What stands in the way
 

@@ -87,7 +87,6 @@ The tests list those that are still open. The first showed only with small bound
 - After a restore, an alarm may rise once more, and one whose cause lasts must.
 - After a revision of a zero, a channel or a unit, whether a value is back may be `unknown`. It may not be the opposite.
 - With a small spool and late records, a median may be a gap. It may not be another number.
-- Rounds that a feed has leapt over count as an outage, though late verdicts follow. Small bounds make it leap too.
 - A report does not count the time before the log's first round, and a block without any record has no gap there.
 - With small bounds, one day's drifts make several alarms. Only those in which a sensor doubles then rise again. A sensor's first rise and its own doublings must still page.
 

@@ -9,7 +9,6 @@ from oddspan.report.facts import gather
 from oddspan.report.page import report
 
 ABOUT_READINGS = "outlier", "limit", "drift"
-LEAPT = "periods in which the feed has passed over rounds"
 
 
 class Served:
@@ -113,18 +112,8 @@ class Served:
                 (period, round(facts.sides[-1].service.whole.available, 3))
                 for period, facts in reports.items()
             },
-            LEAPT: {period for period in periods if self._has_leapt(period)},
             "report's exceedances": {(period, len(facts.exceedances)) for period, facts in reports.items()},
         }
-
-    def _has_leapt(self, period):
-        """Whether late verdicts are all that the log has of one of its rounds."""
-        results, ends = self._results, (self._time(period.start), self._time(period.stop - 0.5))
-        if self._telling.layout.mesh:
-            rounds = results.fed(*ends)
-        else:
-            rounds = results.rounds(results.select(start=ends[0], end=ends[1]))
-        return bool({each.time for each in results.late(*ends)} - {each.time for each in rounds})
 
     def _exceedance(self, of):
         peak = of.peak and of.peak.value + self._telling.zero_shift(self._round(of.peak.time))

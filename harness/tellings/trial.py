@@ -13,7 +13,7 @@ from unittest.mock import patch
 
 from harness.tellings.bounds import bounds_for
 from harness.tellings.expected import Expected
-from harness.tellings.served import LEAPT, Served
+from harness.tellings.served import Served
 from harness.tellings.stage import LOOK_S
 from harness.tellings.telling import Telling
 from harness.tellings.truth import TRAITS, Truth, dice_for
@@ -60,9 +60,7 @@ def may_differ(figure, row, telling, served, wanted):
     """Whether the manual lets that row be lacking or extra. The figures are those of one moment."""
     ways = telling.ways
     if figure == AVAILABILITY:  # A report says that it does not count the time before the log's first round.
-        return (
-            row[0].start < telling.script.first_timely or row[0] in served[LEAPT]
-        )  # That counts as an outage.
+        return row[0].start < telling.script.first_timely
     if figure == "answers on what is back":  # It is unknown if a revision may hide the damage.
         return bool(ways & {"rename", "respell", "recalibrate"}) and (*row[:2], "unknown") in served[figure]
     if figure == "gaps" and row[1] < telling.script.first_timely:  # A block without rounds has none.

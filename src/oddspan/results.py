@@ -128,7 +128,7 @@ class Results:
         for each in (each for each in self.late(start, end) if each.fed):
             late.setdefault(each.time, []).append(each)
         for when, (own, *others) in groupby(self.fed(start, end), lambda each: each.time):
-            yield _fullest(own, [*others, *late.pop(when, ())])
+            yield fullest_of(own, [*others, *late.pop(when, ())])
 
     def fed_rows(
         self, table: tables.Table, start: When | None = None, end: When | None = None
@@ -170,7 +170,7 @@ class Results:
 
     def _fullest(self, rounds: Rounds, late: dict[int, list[bytes]]) -> Iterator[Round]:
         for own in self.rounds(rounds) if rounds else ():
-            yield _fullest(own, [decode(body, Round) for body in late.pop(own.round, ())])
+            yield fullest_of(own, [decode(body, Round) for body in late.pop(own.round, ())])
 
     def late_rows(
         self, table: tables.Table, start: When | None = None, end: When | None = None
@@ -410,7 +410,7 @@ def _is_timely(when: str, rounds: Rounds | None) -> bool:
     return not isinstance(rounds, PeriodRounds) or rounds.holds(when)
 
 
-def _fullest(own: Round, late: list[Round]) -> Round:
+def fullest_of(own: Round, late: list[Round]) -> Round:
     alike = [
         each
         for each in late

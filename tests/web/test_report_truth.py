@@ -14,7 +14,7 @@ import oddspan
 from harness.overloads import limited_site, save_readings
 from harness.sites import with_cells, write_site
 from harness.web import dashboard
-from harness.web.fake import START, as_watched, decide_exactly, served
+from harness.web.fake import START, as_watched, decide, decide_exactly, served
 from harness.web.helpers import http, small_site, with_sensor, without
 from harness.web.reports import act, save_from, stopped, words
 from oddspan.api.models import Status
@@ -22,6 +22,7 @@ from oddspan.client import StationSource
 from oddspan.errors import UserError
 from oddspan.exports.sources import write_run
 from oddspan.log.decision import ranges
+from oddspan.report.facts import gather
 from oddspan.report.page import report
 from oddspan.web import service
 
@@ -594,3 +595,42 @@ def test_a_limit_alarm_that_stands_has_its_location(tmp_path, is_back):
         save_readings(cluster, readings)
         (row,) = re.findall(r"S2, S4,? (?:and )?S6 .*?In all, 3 beyond", words(cluster))
     assert "at x 2 to 6" in row
+
+
+def leap(cluster):
+    """Ten rounds, late verdicts on the next 30 times, of which two lack a part, and ten rounds more."""
+    late = []
+    for tick in range(50):
+        made = decide(cluster.site, cluster.tip.rounds, unreached=[(20, 40)] if tick in (20, 21, 45) else [])
+        time_ms = int(1000 * START.timestamp()) + 30_000 * tick
+        made = structs.replace(made, tick_offset=tick - made.round, time_ms=time_ms)
+        (late.append if 10 <= tick < 40 else cluster.save)(made)
+    for made in late:
+        cluster.save_late(made)
+
+
+@pytest.mark.parametrize(
+    ("ticks", "gaps"),
+    [
+        ((0, 49.5), [(20, 22, range(10, 10)), (45, 46, range(15, 16))]),
+        ((24.5, 43.5), []),
+        ((5, 18.5), []),
+        ((12.5, 30.5), [(20, 22, range(10, 10))]),
+    ],
+    ids=["all", "from amid them", "up to amid them", "within them"],
+)
+def test_times_that_have_only_late_verdicts_count_as_monitored(cluster, ticks, gaps):
+    leap(cluster)
+    facts = gather(
+        oddspan.Results(cluster.urls[0]), *(START + timedelta(seconds=30 * each) for each in ticks)
+    )
+    assert [
+        (*((s - START.timestamp()) / 30 for s in each[:2]), facts.places.rounds(each.rounds))
+        for each in facts.service.gaps
+    ] == gaps
+    assert facts.service.statuses.total() == int(ticks[1]) + 1 + int(-ticks[0] // 1)
+
+
+def test_a_gap_after_times_that_have_only_late_verdicts_names_its_own_round(cluster):
+    leap(cluster)
+    assert "08:52:30 2027-03-02 08:53:00 30 s 15 A part was blind: 20 sensors" in words(cluster)

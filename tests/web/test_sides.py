@@ -17,6 +17,7 @@ from oddspan.cli.client import TableName, export
 from oddspan.client import StationSource
 from oddspan.exports.sources import write_run
 from oddspan.log.notes import KEEPS_PLACES, OPENING
+from oddspan.report.facts import gather
 
 SOUND, DAMAGED = np.full(9, 600.0), np.array([400.0, *[600] * 8])
 
@@ -58,6 +59,14 @@ def test_fed_rounds_are_found_by_their_times_and_no_page_parts_those_of_one_time
     results = oddspan.Results(cluster.urls[0])
     assert [each.tick for each in results.fed(end=minute(10))] == [0, 1, 1, 5]
     assert [each.covered for each in results.fullest_fed()] == [9] * 4
+
+
+def test_the_report_counts_a_fed_time_that_has_only_a_late_verdict(cluster):
+    save(cluster, False, range(40))
+    save(cluster, True, [0, 1, 8, 9])
+    save(cluster, True, range(2, 8), in_turn=False)
+    *_, fed = gather(oddspan.Results(cluster.urls[0]), None, None).sides
+    assert fed.service.statuses.total() == 10 and not fed.service.gaps
 
 
 def test_a_fed_sensors_values_and_trend_go_on_while_the_mesh_is_down(cluster):

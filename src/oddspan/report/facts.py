@@ -1,5 +1,7 @@
 """What a report says of a period, gathered once. Its opening and its tables are both written from this."""
 
+from bisect import bisect
+from collections.abc import Callable
 from dataclasses import dataclass, replace
 from datetime import time, timedelta
 from functools import cached_property
@@ -10,16 +12,17 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from oddspan.api.exceedances import Exceedance
-from oddspan.api.intervals import RoundTime, intervals_s, seconds
+from oddspan.api.intervals import STANDSTILL, RoundTime, intervals_s, seconds
 from oddspan.api.models import PLAYED_OUT, Event, Overview, Revision, Round
 from oddspan.api.periods import Rounds
 from oddspan.errors import UserError
+from oddspan.report.between import RoundPlaces, by_time
 from oddspan.report.cases import ACTING_ROUNDS, Case, acted_s, at_the_end, cases, is_dated
 from oddspan.report.fed import FED_SIDE, SideFacts, both_sides, fed_service, recall_fed
 from oddspan.report.listings import Listings
 from oddspan.report.losses import Losses
 from oddspan.report.service import Availability, Margins, RoundIntervals
-from oddspan.results import Results, When, moment
+from oddspan.results import Results, When, moment, span_ms
 
 OUTLINED_ROUNDS: Final = 20_000
 """A longer period is read in outline. Its bars then spread a stretch's few lost readings evenly over it."""
@@ -51,6 +54,8 @@ class PeriodFacts:
     """The alarms that its late verdicts raised after its end, and that are not closed."""
     sides: list[SideFacts]
     """The first has the `service` and the `losses`. The fed channels beside a mesh come last."""
+    places: RoundPlaces
+    """Those by which the first side counts its rounds."""
 
     @property
     def rounds(self) -> range:
@@ -108,19 +113,34 @@ def gather(results: Results, start: When | None, end: When | None) -> PeriodFact
         for side in (range(near.start, judged.start), range(judged.stop, near.stop))
     )
 
-    revisions, late = results.revisions(judged), list(results.late(start, end))
+    early, late, later_on = _late(results, start, end, max(site.round_seconds, site.fed_seconds or 0))
+    revisions = results.revisions(judged)
     losses, listings = Losses(every := results.revisions(), results.layout), Listings(every)
     slowest = max((pace for each in revisions[:1] for *_, pace in each.slow), default=0)
     for each in results.fullest(range(max(rounds.start - slowest, 0), rounds.start)) if slowest else ():
         losses.recall(each, revisions[0].revision)
     read = results.outlined if len(selected) >= OUTLINED_ROUNDS else results.fullest
     verdicts = listings.passing(read(selected), [each for each in late if not each.fed])
-    service = Availability.of(verdicts, losses, lambda own: _intervals(before, own, after, site), margins)
+    between, places = by_time(each for each in late if not each.fed), RoundPlaces()
+    if last and between and not rounds:
+        before = [RoundTime.of(last)]
+    before_s = before[0].time_s if before else inf
+    verdicts = places.filled(verdicts, between, rounds.start, before_s, site.round_seconds)
+    before, after = _nearest(before, early, max), _nearest(after, later_on, min)
+    service = Availability.of(
+        verdicts, losses, lambda own: _intervals(before, places.timed(own), after, site), margins
+    )
+    losses.last_heard = losses.last_heard and replace(
+        losses.last_heard, round=places.round(losses.last_heard.round)
+    )
     sides = [SideFacts(service, losses, present.reason if present else None)]
     if site.fed_seconds:
         lacked, began = Losses(every, results.layout, fed=True), dict[int, str]()
         recall_fed(results, since_s, site.fed_seconds, every, lacked)
-        own = fed_service(results.fullest_fed(start, end), late, site.fed_seconds, lacked, listings, began)
+        first_s = next((seconds(each.time) for each in results.fed()), inf)
+        own = fed_service(
+            results.fullest_fed(start, end), late, first_s, site.fed_seconds, lacked, listings, began
+        )
         fed = SideFacts(own, lacked, present.feed_standstill if present else None, FED_SIDE)
         revisions = revisions if rounds.stop else []
         further = (n for n in sorted(began) if not revisions or n > revisions[-1].revision)
@@ -166,7 +186,25 @@ def gather(results: Results, start: When | None, end: When | None) -> PeriodFact
         late=late,
         raised_later=sum(alarm.late and alarm.raised in late_times for alarm in later),
         sides=sides,
+        places=places,
     )
+
+
+def _late(results: Results, start: When | None, end: When | None, round_s: float) -> list[list[Round]]:
+    """The late verdicts just before the period, those in it, and those just after it."""
+    (since_ms, until_ms), near_ms = span_ms(start, end), 1000 * STANDSTILL * round_s
+    edges_ms = since_ms - near_ms, since_ms, until_ms, until_ms + near_ms
+    parts: list[list[Round]] = [[], [], []]
+    for each in results.late():
+        if 0 <= (part := bisect(edges_ms, round(1000 * seconds(each.time))) - 1) < len(parts):
+            parts[part].append(each)
+    return parts
+
+
+def _nearest(round: list[RoundTime], late: list[Round], of: Callable[..., float]) -> list[RoundTime]:
+    """The round on one side of the period, at the time of any late verdict that lies nearer."""
+    times_s = [seconds(each.time) for each in by_time(late) if not each.fed]
+    return [each._replace(time_s=of([each.time_s, *times_s])) for each in round]
 
 
 def _intervals(

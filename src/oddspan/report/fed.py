@@ -3,12 +3,15 @@
 from collections.abc import Iterable, Iterator
 from dataclasses import replace
 from datetime import UTC, datetime
+from math import inf
 from typing import Final, NamedTuple
 
 import numpy as np
 from numpy.typing import ArrayLike
 
+from oddspan.api.intervals import seconds
 from oddspan.api.models import Bucket, Histogram, Histograms, Revision, Round
+from oddspan.report.between import RoundPlaces, by_time
 from oddspan.report.listings import Listings
 from oddspan.report.losses import Losses
 from oddspan.report.service import Availability, Margins, RoundIntervals
@@ -43,12 +46,16 @@ def recall_fed(
 def fed_service(
     rounds: Iterable[Round],
     late: Iterable[Round],
+    first_s: float,
     round_s: float,
     losses: Losses,
     listings: Listings,
     began: dict[int, str],
 ) -> Availability:
-    """`losses` and `listings` take the verdicts on the way, and `began` the first time of each revision."""
+    """`losses` and `listings` take the verdicts on the way, and `began` the first time of each revision.
+
+    `first_s` is the time of the side's first round, before which nothing counts.
+    """
 
     def numbered() -> Iterator[Round]:
         for number, each in enumerate(each for each in rounds if each.channels):
@@ -59,7 +66,9 @@ def fed_service(
         count = len(np.asarray(own))
         return RoundIntervals(np.full(count, float(round_s)), None, None, [True] * (count + 1))
 
-    verdicts = listings.passing(numbered(), [each for each in late if each.fed])
+    late = [each for each in late if each.fed]
+    between = [each for each in by_time(late) if seconds(each.time) > first_s]
+    verdicts = RoundPlaces().filled(listings.passing(numbered(), late), between, 0, -inf, round_s)
     return Availability.of(verdicts, losses, intervals, Margins())
 
 
