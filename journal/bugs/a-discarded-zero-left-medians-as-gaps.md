@@ -8,3 +8,6 @@ Giving the revision up turned those rows into gaps, but left the marks, so the s
 
 The book now voids its marks in the transaction that passes its batches on. That sends the medians of all kept readings once more, which can add duplicates to the log.
 `test_medians_come_back_though_the_loss_is_heard_of_before_the_logs_revisions` shows it. The earlier tests missed it, as their restore changed the loss and the revisions in one step.
+
+**Later.** The trial of many tellings found that a lost revision's rows also became `revised` gaps if it had only spelt the unit otherwise, or if they were gaps without a reading. Both now stay as they are.
+`test_a_lost_revision_s_rows_stay_if_it_only_spelt_the_unit_otherwise_or_they_had_no_reading` shows it.

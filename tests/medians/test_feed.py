@@ -17,7 +17,8 @@ from harness.sites import edit_site, with_cells
 from oddspan import Results
 from oddspan.medians import book
 from oddspan.medians.outbox import MedianOutbox
-from oddspan.protocol.medians import MedianGap
+from oddspan.medians.rule import passed_on
+from oddspan.protocol.medians import MedianGap, MedianRow
 from oddspan.site.load import load_site
 
 START_S, STEP_S = 1_790_000_000 // 600 * 600, 600
@@ -283,13 +284,62 @@ def test_a_book_of_0_5_0_keeps_its_readings_and_makes_its_rows_again(bench):
         db.executescript(
             "UPDATE median_rounds SET cells = with_warmth(cells);"
             "DROP TABLE median_log; DELETE FROM median_batches; ALTER TABLE median_rounds DROP columns;"
-            "ALTER TABLE median_blocks DROP gap; ALTER TABLE median_blocks DROP stranded"
+            "ALTER TABLE median_blocks DROP gap; ALTER TABLE median_blocks DROP stranded;"
+            "ALTER TABLE median_blocks DROP earlier"
         )
     bench._open()
     bench.log(40, 50)
     deliver(bench, archive := [])
     for block in 0, 1:
         assert served(archive, bench.first + block) == true_medians(bench, range(24 * block, 24 * block + 24))
+
+
+@pytest.mark.parametrize("cause", ["new folder", "upgrade", "restore"])
+def test_rows_that_are_made_again_of_a_part_of_a_block_displace_no_median_of_0_5_0(bench, cause):
+    """Its ranks were small. The feed has only read some of the block's records again."""
+    bench.log(0, 30)
+    deliver(bench, archive := [])
+    archive = [row._replace(rank=24) for row in archive]
+    bench.path.write_text(bench.logger.header + bench.logger.lines(range(20, 30)))
+    bench.lose_folder()
+    bench.run(70)
+    if cause == "upgrade":
+        with bench.spool.transaction():
+            bench.spool.db.execute("UPDATE median_blocks SET earlier = NULL")
+        bench.restart()
+    elif cause == "restore":
+        deliver(bench, [])
+        bench.losses += 1
+    bench.run(70)
+    deliver(bench, again := [])
+    assert served(again, bench.first) == ["NO_ROOM"] * 8
+    assert served(archive + again, bench.first) == true_medians(bench, range(24))
+
+
+@pytest.mark.parametrize("keeps_file", [False, True])
+def test_a_gauge_without_its_thermometer_has_a_gap_only_if_its_first_readings_are_lost(
+    bench, tmp_path, keeps_file
+):
+    warm = edit_site(bench.history.site.folder, tmp_path / "warm", sensors=with_cells("per_kelvin", H1=2))
+    bench.revise(load_site(warm, live=True))
+    bench.log(0, 12)
+    if not keeps_file:
+        bench.path.write_text(bench.logger.header)
+    bench.lose_folder()
+    bench.log(12, 30)
+    deliver(bench, archive := [])
+    assert served(archive, bench.first) == (true_medians(bench, range(24)) if keeps_file else ["NO_ROOM"] * 8)
+
+
+def test_a_lost_revision_s_rows_stay_if_it_only_spelt_the_unit_otherwise_or_they_had_no_reading(tmp_path):
+    lost, respelt = (
+        wired_site(tmp_path / str(n), more=f'unit = "{own}"') for n, own in enumerate(["microstrain", "µm/m"])
+    )
+    rezeroed = load_site(
+        edit_site(lost.folder, tmp_path / "zero", sensors=with_cells("zero", H2=40)), live=True
+    )
+    rows = [MedianRow(0, 1, 600, None, 0, rank=9), MedianRow(1, 1, None, None, 0, MedianGap.NO_READING)]
+    assert passed_on(rows, lost, respelt) == passed_on(rows, lost, rezeroed) == rows
 
 
 def test_a_spool_from_before_the_archive_gives_its_open_block_a_whole_median(bench):

@@ -5,9 +5,10 @@ from functools import partial
 from typing import Final
 
 import numpy as np
+from numpy.typing import NDArray
 
 from oddspan.feed.cells import RoundRecords
-from oddspan.feed.revision_intervals import Hearing, RevisionIntervals
+from oddspan.feed.revision_intervals import Gauging, Hearing, RevisionIntervals
 from oddspan.feed.spool import FeedSpool
 from oddspan.feed.stored_rounds import packed
 from oddspan.medians.rule import Ints
@@ -55,6 +56,7 @@ def follow(spool: FeedSpool, cells: RoundRecords, intervals: RevisionIntervals, 
     """Call this under each new history, before any round is judged."""
     spool.db.execute(_COLD)
     spool.medians.judged = partial(_judged, spool, cells, intervals.latest.site)
+    spool.medians.doubted = partial(_doubted, spool, cells, intervals.latest)
     _keep_earlier(spool, cells, intervals, now_s)
 
 
@@ -67,6 +69,15 @@ def _judged(spool: FeedSpool, cells: RoundRecords, site: Site, block: int) -> In
     for covered, cold, rounds in spool.db.execute(sql, places):
         counts += rounds * (cells.unpacked(covered) | cells.unpacked(cold))
     return np.append(counts[cells.columns[: site.sensors]], 0)[spool.medians.columns.numbers(site)]
+
+
+def _doubted(spool: FeedSpool, cells: RoundRecords, gauging: Gauging, block: int) -> NDArray[np.bool_]:
+    """Of a round that the spool knows only from the log, it cannot tell who lacked just a temperature."""
+    is_doubted, site = np.zeros(cells.width, bool), gauging.site
+    sql = "SELECT DISTINCT covered FROM rounds WHERE place >= ? AND place < ? AND touched_s = 0"
+    for (covered,) in spool.db.execute(sql, (_first_place(cells, block), _first_place(cells, block + 1))):
+        is_doubted |= (gauging.per_kelvin != 0) & ~cells.unpacked(covered)
+    return np.append(is_doubted[cells.columns[: site.sensors]], False)[spool.medians.columns.numbers(site)]
 
 
 def _first_place(cells: RoundRecords, block: int) -> int:

@@ -43,8 +43,8 @@ UPDATE median_blocks SET bytes = bytes + :bytes, touched_s = :now_s, due_s = coa
 WHERE block = :block
 """
 _BEGIN: Final = """
-INSERT INTO median_blocks (block, bytes, touched_s, due_s, wait_s, ranks)
-VALUES (:block, :bytes, :now_s, :now_s, 0, :ranks)
+INSERT INTO median_blocks (block, bytes, touched_s, due_s, wait_s, ranks, earlier)
+VALUES (:block, :bytes, :now_s, :now_s, 0, :ranks, :ranks)
 """
 _UNMARK: Final = "UPDATE median_blocks SET ranks = x'', due_s = 0, wait_s = 0"
 _DUE: Final = f"""
@@ -64,6 +64,7 @@ class _Census(NamedTuple):
 
     counts: dict[bytes, Ints]
     """Under each of the log's revisions."""
+    is_doubted: NDArray[np.bool_]
     is_stranded: NDArray[np.bool_]
     """It has cells in a round that the book knows only by a revision that the log has lost."""
     judged: Ints
@@ -81,6 +82,11 @@ class _Filing:
     """It has had further readings since the first chunk."""
 
 
+def _inflated(ranks: bytes, width: int) -> NDArray[np.int32]:
+    known = np.frombuffer(ranks and zlib.decompress(ranks), "<i4")
+    return np.append(known, np.full(width - len(known), -1, "<i4"))
+
+
 class MedianBook:
     """Its caller owns the transactions. Times in seconds are Unix times.
 
@@ -95,6 +101,8 @@ class MedianBook:
         self.judged: Callable[[int], Ints] = lambda _: np.zeros(len(self.columns), np.int64)
         """By column, how many readings of a block have been judged. Whoever may be given a block's readings
         after the book has forgotten others, or never had them, must say."""
+        self.doubted: Callable[[int], NDArray[np.bool_]] = lambda _: np.zeros(len(self.columns), bool)
+        """Likewise, whether a column may have had further readings that nobody has counted."""
         self._log_and_revision: tuple[str, bytes] | None = None
         self._filing: _Filing | None = None
 
@@ -115,11 +123,23 @@ class MedianBook:
             self._filing.census, self._filing.is_touched = None, True
         size = sum(map(len, readings)) - sum(map(len, found or ())) + (0 if found else len(digest))
         added = {"block": block, "bytes": size, "now_s": now_s}
-        if not self._db.execute(_TOUCH, added).rowcount:
-            # Whoever judged those has made their rows, and only a further reading outdates these.
-            earlier = self.judged(block)
-            ranks = np.where(earlier > 0, gap_rank(earlier), -1).astype("<i4")
-            self._db.execute(_BEGIN, added | {"ranks": deflated(ranks.tobytes())})
+        if self._db.execute(_TOUCH, added).rowcount:
+            self._earlier(block)
+        else:
+            self._db.execute(_BEGIN, added | {"ranks": self._ranks_so_far(block)})
+
+    def _ranks_so_far(self, block: int) -> bytes:
+        """Whoever judged its readings has made their rows, and only a further reading outdates these."""
+        judged = self.judged(block)
+        return deflated(np.where(judged > 0, gap_rank(judged), -1).astype("<i4").tobytes())
+
+    def _earlier(self, block: int) -> bytes:
+        """The `ranks` with which it began the block. A block of 0.5.0 begins when it is first met."""
+        (kept,) = self._db.execute("SELECT earlier FROM median_blocks WHERE block = ?", (block,)).fetchone()
+        if kept is None:
+            kept = self._ranks_so_far(block)
+            self._db.execute("UPDATE median_blocks SET earlier = ? WHERE block = ?", (kept, block))
+        return bytes(kept)
 
     def lose(self, time_ms: int, gap: MedianGap) -> None:
         """Any readings of the block of that round, which it has taken, may be missing."""
@@ -158,25 +178,27 @@ class MedianBook:
         block, width = filing.block, len(self.columns)
         if not (filing.census and len(filing.census.judged) == width):
             filing.census = self._census(block, site_of)
-        counts, is_stranded, judged, rounds = filing.census
+        counts, is_doubted, is_stranded, judged, rounds = filing.census
         kept, gap = self._db.execute(
             "SELECT ranks, gap FROM median_blocks WHERE block = ?", (block,)
         ).fetchone()
-        ranks = np.full(width, -1, "<i4")
-        kept = np.frombuffer(kept and zlib.decompress(kept), ranks.dtype)
-        ranks[: len(kept)] = kept
+        ranks, earlier = _inflated(kept, width), _inflated(self._earlier(block), width)
         left, totals = np.flatnonzero(filing.is_left), np.sum([*counts.values()], axis=0)
         size = _CHUNK_CELLS // (totals[left].max(initial=0) + 1) + 1
         columns = np.sort(left[np.argsort(-totals[left], kind="stable")[:size]])
         heights = {under: own[columns].max(initial=1) for under, own in counts.items()}
         sites = [site_of[under] for under, height in heights.items() for _ in range(height)]
         sensors = self.columns.numbers(max(sites, key=lambda each: each.revision))[columns]
-        cells, gaps = self._table(block, columns, heights), np.where(is_stranded, MedianGap.REVISED, gap)
+        gaps = np.select(
+            [is_stranded, is_doubted & (totals > 0)], [MedianGap.REVISED, MedianGap.NO_ROOM], gap
+        )
+        cells = self._table(block, columns, heights)
         column_of = dict(zip(sensors.tolist(), columns.tolist(), strict=True))
         for row in rows_of(block, sites, sensors, cells[0], cells[1], judged[columns], gaps[columns]):
-            if row.rank > ranks.item(column_of[row.sensor]):
-                ranks[column_of[row.sensor]] = row.rank
-                rows.append(row)
+            if row.rank > ranks.item(column := column_of[row.sensor]):
+                ranks[column] = row.rank
+                # It knows no more than whoever made the earlier row, so it must displace none.
+                rows.append(row._replace(rank=0) if row.rank <= earlier.item(column) else row)
         filing.is_left[columns] = False
         self._db.execute(
             "UPDATE median_blocks SET ranks = ? WHERE block = ?", (deflated(ranks.tobytes()), block)
@@ -201,7 +223,7 @@ class MedianBook:
             elif time_ms not in known:
                 is_stranded[unpack_rising(keys)] = True
         own = counts or {[*site_of][-1]: np.zeros(width, np.int64)}
-        return _Census(own, is_stranded, self.judged(block), len(rounds))
+        return _Census(own, self.doubted(block), is_stranded, self.judged(block), len(rounds))
 
     def _table(self, block: int, columns: Ints, heights: dict[bytes, int]) -> Floats:
         """These columns' values and their temperatures, each in so many rows for each revision."""

@@ -27,6 +27,7 @@ _SECOND_STEP: Final = """
 DELETE FROM median_log;
 ALTER TABLE median_blocks ADD gap INTEGER DEFAULT 0;
 ALTER TABLE median_blocks ADD stranded INTEGER DEFAULT 0;
+ALTER TABLE median_blocks ADD earlier BLOB;
 ALTER TABLE median_rounds ADD columns BLOB;
 UPDATE median_blocks SET ranks = x'';
 UPDATE median_batches SET body = deflated(body);

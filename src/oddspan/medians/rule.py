@@ -17,6 +17,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from oddspan.protocol.medians import MedianGap, MedianRow
+from oddspan.readings.units import unit_of
 from oddspan.site.model import Site
 
 CELSIUS_STEP: Final = 0.01
@@ -119,7 +120,7 @@ def passed_on(rows: Sequence[MedianRow], lost: Site, site: Site) -> list[MedianR
     were, are = _terms(lost, np.array([row.sensor for row in rows], np.int64)), _terms(site, sensors)
     return [
         row._replace(sensor=sensor, revision=site.revision)
-        if was == now
+        if was == now or row.gap == MedianGap.NO_READING
         else MedianRow(sensor, row.block, None, None, site.revision, MedianGap.REVISED)
         for row, sensor, was, now in zip(rows, sensors.tolist(), were, are, strict=True)
     ]
@@ -128,7 +129,7 @@ def passed_on(rows: Sequence[MedianRow], lost: Site, site: Site) -> list[MedianR
 def _terms(site: Site, sensors: Ints) -> list[tuple[object, ...]]:
     channels = (site.channels[each] for each in site.channels_of(sensors).tolist())
     return [
-        (zero, per_kelvin, channel.unit, channel.resolution, channel.range)
+        (zero, per_kelvin, unit_of(channel.unit) or channel.unit, channel.resolution, channel.range)
         for zero, per_kelvin, channel in zip(
             site.zeros(sensors), site.per_kelvin(sensors), channels, strict=True
         )
