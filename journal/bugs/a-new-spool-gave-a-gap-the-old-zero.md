@@ -7,5 +7,6 @@
 **Cause.** A new spool let each revision begin with the first round that the log has under it.
 
 **Fix and cost.** Amid a gap, a revision begins by the time at which it was saved, as it did for the spool that was lost. That costs nothing.
+A restored log can also begin with such a gap, and its backlog then got the newest zero. The earliest revision that its late verdicts name is now the first.
 
-**Test.** `test_a_new_spool_gives_the_rounds_of_a_gap_the_zeros_of_their_own_times`.
+**Test.** `test_a_new_spool_gives_the_rounds_of_a_gap_the_zeros_of_their_own_times` and `test_a_new_spool_keeps_the_zeros_from_before_a_restored_log_s_first_round`.

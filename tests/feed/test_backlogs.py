@@ -222,6 +222,29 @@ def test_a_new_spool_gives_the_rounds_of_a_gap_the_zeros_of_their_own_times(begi
     assert found == [0, 100, 100, zeros[-1]]
 
 
+def test_a_new_spool_keeps_the_zeros_from_before_a_restored_log_s_first_round(begin, path, tmp_path):
+    bench, logger = begin(path.parent, more=LIMITS)
+    backup, live = bench.backup()[0], path.with_name("live.csv")
+    write(live, logger, LIVE, [0])
+    bench.run(16)
+    bench.now_s += 30 * 400
+    bench.revise(wired_site(tmp_path / "revised", more=LIMITS, columns={"zero": 50}), dated=True)
+    bench.now_s = logger.start_s + 30 * PAST
+    write(live, logger, LIVE, range(1, PAST))
+    write(live, logger, LIVE, [PAST], 950)
+    bench.restore((backup, bench.history))
+    bench.run(70)
+    bench.save()
+    assert 900 in readings(bench.rounds[0])
+    bench.lose_folder()
+    write(path, logger, PIER, records := [400, 401])
+    verdicts = [each for each in bench.run(70) if 4 in values_of(each)]
+    assert [logger.values(n)[4] - values_of(x)[4].value for n, x in zip(records, verdicts, strict=True)] == [
+        0,
+        50,
+    ]
+
+
 def test_messages_that_a_tail_has_had_held_keep_their_hours_of_autumn(begin, tmp_path):
     start_s, berlin = datetime(2027, 10, 30, 22, tzinfo=UTC).timestamp(), ZoneInfo("Europe/Berlin")
     source = '[sources.pier]\ntopic = "mqtt://broker/#"\ntime_zone = "Europe/Berlin"\ntime_column = "{}"'

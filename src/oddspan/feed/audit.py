@@ -60,8 +60,19 @@ def take(spool: FeedSpool, cells: RoundRecords, history: History, page: LogPage,
     state.asks = page.asked[0] + len(page.rounds), page.asked[1] + len(page.late)
     if not (page.rounds or page.late):
         if last and not state.reached:
+            _add_earliest(spool, cells, history)
             _add_inherited(spool, cells, history, _place(cells, last[1]) + 1)
         _end(spool, cells, last)
+
+
+def _add_earliest(spool: FeedSpool, cells: RoundRecords, history: History) -> None:
+    """The intervals before the log's first round, where late verdicts show that there were any."""
+    for place, digest in (each for each in spool.state.intervals[:1] if each[1] in history.digests):
+        sql = "SELECT min(revision) FROM logged_under WHERE place < ?"
+        (first,), own = spool.db.execute(sql, (place,)).fetchone(), history.digests.index(digest)
+        if first is not None and first < own:
+            later = [*_amid_a_gap(range(1, place), range(first + 1, own + 1), cells, history)]
+            spool.state.intervals[:1] = [(0, history.digests[first]), *reversed(later)]
 
 
 def _add_inherited(spool: FeedSpool, cells: RoundRecords, history: History, head: int) -> None:
