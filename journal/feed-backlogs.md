@@ -89,6 +89,10 @@ Reading a tail first changed answers in three ways. `benchmarks.feed_trials` sho
 Four more were found later, each where something depended on the order of reading: [a round's nearest record](bugs/backlog-left-a-round-a-record-that-was-not-its-nearest.md),
 [refused rounds](bugs/unread-rounds-were-refused.md), [a further header](bugs/tail-was-read-under-the-old-header.md) and [a stand-in](bugs/stand-in-was-held-as-a-namesake.md).
 
+All of those came from what a tail left behind it, or took out of the queue. So a tail is now only a look ahead: it stays, and is read again in its turn, and nothing is held before that.
+`benchmarks.feed_trials --tails` plays a backlog with and without it. The leap had its own bugs, each where something still expected rounds in their order:
+[peers](bugs/an-overload-had-rounds-judged-without-a-logger.md), [stuck gauges](bugs/a-gauge-that-stuck-in-a-backlog-was-not-reported.md), [awaited sensors](bugs/late-verdicts-beside-a-backlog-paged-unreached.md) and [a new spool's revisions](bugs/a-new-spool-gave-a-gap-the-old-zero.md).
+
 The telling `leap` holds rounds that are passed over against the truth. Like late records, they may raise an alarm some rounds later.
 
 ## What stands in the way

@@ -481,6 +481,17 @@ def test_a_fast_logger_s_backlog_gives_the_same_verdicts_with_its_tail_first(beg
     assert sliced == [(each.tick, readings(each)) for each in bench.run(200)]
 
 
+def test_a_fast_logger_s_backlog_in_several_files_gives_no_round_a_second_record(begin, path):
+    bench, logger = begin(path.parent)
+    write(path, logger, range(8), [0])
+    bench.run()
+    logger.step_s = 10
+    bench.now_s += 10 * 1000
+    for number, records in enumerate(np.array_split(np.arange(1, 1000), 7)):
+        write(path.with_name(f"pier{number}.csv"), logger, range(8), records.tolist())
+    assert not any(each.rivals for _ in range(2) for each in bench.run(200))
+
+
 def fast_backlog(bench, logger, path, records, overloaded):
     """Ten records a round, of which number 400 is the present's. H5 is beyond its limits in some."""
     fast = Logger(bench.history.site, logger.start_s + 30 * PAST - 3 * 400)

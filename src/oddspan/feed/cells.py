@@ -207,11 +207,6 @@ class RoundRecords:
         self._last_us[1] = 0
         rivals.begin_tail(self._spool.db)
 
-    def end_tails(self) -> None:
-        """All that they have passed has been read."""
-        if rivals.end_tails(self._spool.db):
-            np.copyto(self._last_us[0], self._last_us[1], where=self._last_us[1] > 0)
-
     def take(
         self,
         layer: int,

@@ -164,13 +164,13 @@ class PieceReader:
         return declared.format in JSON_FORMATS if declared else bool(_OF_JSON.match(piece.origin))
 
     def read(
-        self, pieces: list[Queued], stage: Stage, overtakes: bool, now_us: int, is_sure: bool
+        self, pieces: list[Queued], stage: Stage, overtakes: bool, is_a_tail: bool, now_us: int, is_sure: bool
     ) -> tuple[list[SourcedRecords], bool]:
         """Their records, and whether they have made held lines readable. Store them in the same transaction.
 
         `overtakes` says whether earlier lines of their sensors may be unread. A piece with a line that is
-        not taken then stays, and is read again in its turn, so lines are held in their order. Unless this
-        machine's clock `is_sure`, it does not settle when a piece came.
+        not taken then stays, and is read again in its turn, so lines are held in their order. A tail always
+        stays. Unless this machine's clock `is_sure`, it does not settle when a piece came.
         """
         by_time = defaultdict[tuple[int | None, bool, bool], list[Queued]](list)
         for each in pieces:
@@ -180,7 +180,7 @@ class PieceReader:
                 self._held.count(each.cause, -each.lines)
         self._remove(() if overtakes else pieces)
         deliveries = list[SourcedRecords]()
-        self._may_stay = overtakes
+        self._may_stay, self._is_a_tail = overtakes, is_a_tail
         self._overtakes = overtakes or (stage == Stage.NEW and self._held.are_being_read)
         if stage == Stage.AGAIN and self._held.begins_anew():
             self._autumn.begin_anew()
@@ -222,6 +222,7 @@ class PieceReader:
             part, row = self._places[line]
             part.add(row, fault)
         stay = {key for key, part in parts if part.faults and may_stay}
+        stay.update(each.key for each in pieces if self._is_a_tail)
         self._remove(each for each in pieces if may_stay and each.key not in stay)
         for key, part in parts:
             if part.faults and key not in stay and not self._is_ignored(part):

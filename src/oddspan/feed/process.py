@@ -310,8 +310,7 @@ class Feed:
             overtakes = any(each.piece.source in sources for each in rest.pieces)
             rest = rest._replace(has_more=bool(self._gathering) and not unfinished)
             self._read(rest, Stage.NEW, now_s, overtakes)
-            if not self._tails.forget_read():
-                self._rounds.cells.end_tails()
+            self._tails.forget_read()
             self._rounds.cells.backlogs.save(self._unread != Unread.NOTHING)
         self._held.tell()
         return self._unread != Unread.NOTHING
@@ -326,7 +325,7 @@ class Feed:
     ) -> None:
         now_us, cells, head = round(now_s * SECOND_US), self._rounds.cells, self._spool.state.head
         records, has_pinned = self._pieces.read(
-            portion.pieces, stage, overtakes, now_us, self._is_sure(now_s)
+            portion.pieces, stage, overtakes, is_a_tail, now_us, self._is_sure(now_s)
         )
         for layer, taken, late_s in records:
             values = taken.valued()

@@ -43,7 +43,7 @@ def behind(
 ) -> NDArray[np.bool_]:
     """Which records came after a later one of their sensor. It stores each sensor's latest time.
 
-    That of a tail is kept apart until `end_tails`, as the records that it has passed came before it.
+    That of a tail is kept apart, as the records that it has passed came before it.
     """
     key = layer + len(Layer) * is_a_tail
     latest = latest_us(db, key, sensors.max() + 1)
@@ -59,24 +59,7 @@ def behind(
 
 def begin_tail(db: sqlite3.Connection) -> None:
     """It may lie before the earlier ones."""
-    _move_latest(db, 1, 2)
-
-
-def end_tails(db: sqlite3.Connection) -> bool:
-    """Returns whether there were any."""
-    return _move_latest(db, 1, 0) | _move_latest(db, 2, 0)
-
-
-def _move_latest(db: sqlite3.Connection, source: int, target: int) -> bool:
-    """Among the times of records in their turn (0), of the present tails (1) and of earlier ones (2)."""
-    found = db.execute("SELECT layer, times FROM latest WHERE layer / ? = ?", (len(Layer), source)).fetchall()
-    for key, body in found:
-        own, moved = np.frombuffer(body, "<i8"), key + (target - source) * len(Layer)
-        latest = latest_us(db, moved, len(own))
-        latest[: len(own)] = np.maximum(latest[: len(own)], own)
-        db.execute("REPLACE INTO latest VALUES (?, ?)", (moved, latest.tobytes()))
-        db.execute("DELETE FROM latest WHERE layer = ?", (key,))
-    return bool(found)
+    db.execute("DELETE FROM latest WHERE layer >= ?", (len(Layer),))
 
 
 class Spares:

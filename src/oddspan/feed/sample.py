@@ -163,7 +163,7 @@ class SourceSample:
                 Piece(self._layer, self._origin, stream, 1, body, claim=SourceClaim((declared.name,)).text)
             )
             (portion,) = new_portions(spool.db)
-            taken, _ = reader.read(portion.pieces, Stage.NEW, False, round(now_s * SECOND_US), True)
+            taken, _ = reader.read(portion.pieces, Stage.NEW, False, False, round(now_s * SECOND_US), True)
             records = [
                 (time_us, each.layer, self._site.names[sensor], value)
                 for each in taken

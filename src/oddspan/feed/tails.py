@@ -2,6 +2,8 @@
 
 A line's meaning depends on the header above it. So a file's *tail* goes first only once `skim.py` has noted
 the headers before it. Messages have none to wait for. All that a stream gets afterwards follows its tail.
+
+A tail stays in its queue, and is read again in its turn. So the reading in turn meets no hole.
 """
 
 import sqlite3
@@ -37,7 +39,7 @@ class _Tail:
     searched: int = 0
     """The headers of the unread pieces up to this id are noted."""
     taken: int = 0
-    """The last piece that it has given in this slice. That may have to stay."""
+    """The last piece that it has given in this slice."""
     has_begun: bool = False
 
 
@@ -62,8 +64,7 @@ class Tails:
                     self._tails.setdefault(key, _Tail())
         return sorted(each for key, tail in self._tails.items() for each in self._of(key, tail, skims))
 
-    def forget_read(self) -> bool:
-        """Returns whether any tail is still ahead of its turn."""
+    def forget_read(self) -> None:
         for key, tail in [*self._tails.items()]:
             (first,) = self._db.execute(f"SELECT id {_IN_STREAM} ORDER BY id", key).fetchone() or (None,)
             if first is None or first > tail.after > 0:
@@ -72,7 +73,6 @@ class Tails:
                 sql = f"SELECT id {_IN_STREAM} AND id <= ? ORDER BY id DESC"
                 (last,) = self._db.execute(sql, (*key, tail.taken)).fetchone() or (0,)
                 self._tails[key] = _Tail(last, last, has_begun=True)
-        return bool(self._tails)
 
     def _of(self, key: _Key, tail: _Tail, skims: Callable[[Piece], bool]) -> list[Queued]:
         db, is_a_file = self._db, key[1] != MESSAGE
