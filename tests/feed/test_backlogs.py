@@ -437,6 +437,18 @@ def test_a_live_overload_goes_before_its_backlog_though_a_few_lines_have_followe
     assert unread_bytes(bench) > path.stat().st_size / 2
 
 
+@known_issue("only reading a line that has a time tells whether it is a header")
+def test_a_live_overload_goes_before_its_own_backlog_though_a_header_follows_a_cut_line(running, path):
+    bench, logger = running
+    write(path, logger, PIER, range(PAST - 100))
+    append(path, f"{logger.stamp(PAST - 100)},6time,H5,H6,H7,H8\n")
+    write(path, logger, PIER, range(PAST - 100, PAST))
+    write(path, logger, PIER, [PAST], 900)
+    verdicts_before_the_overload(bench)
+    with symptom():
+        assert unread_bytes(bench) > path.stat().st_size / 2
+
+
 def test_a_line_stays_behind_a_further_header_that_has_no_word_of_the_one_before(running, path):
     bench, logger = running
     write(path, logger, PIER, range(PAST - 100))
