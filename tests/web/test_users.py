@@ -326,3 +326,22 @@ def test_after_an_hour_s_cut_users_get_only_the_alarms_until_the_station_is_back
     assert ask(url, "rounds/0", TOKEN).is_success
     cluster.backends[1].frozen = None
     assert ask(url, "rounds/0", token).is_success
+
+
+def test_a_cut_off_station_s_dashboard_shows_the_alarms_for_a_day_and_then_asks_for_a_token(
+    cluster, visit, monkeypatch
+):
+    token, url = add(cluster, "Engineer", "viewer"), cluster.urls[1]
+    assert ask(url, "rounds", token).is_success
+    cluster.backends[1].frozen = cluster.tip
+    cluster.stop(0)
+    monkeypatch.setattr(service, "CATCH_UP_S", 0.1)
+    set_clock(monkeypatch, service.wall_s() + 7200)
+    page = visit(url)
+    page.fill("#token", token)
+    page.keyboard.press("Enter")
+    expect(alarms(page, "new")).to_contain_text("S3")
+    set_clock(monkeypatch, service.wall_s() + 86_400)
+    page.fill("#token", TOKEN)
+    page.keyboard.press("Enter")
+    expect(page.locator("#caller")).to_have_text("Sign out")

@@ -17,7 +17,7 @@ from oddspan.web.service import WebService
 
 READING: Final = ("GET", "HEAD")
 SHARED: Final = "cluster token"
-_CHALLENGE: Final = {"WWW-Authenticate": "Bearer"}
+CHALLENGE: Final = {"WWW-Authenticate": "Bearer"}
 _LAPSED: Final = (
     "this token may have been revoked in a part of the log that is lost;"
     " an administrator must add its user again"
@@ -102,15 +102,15 @@ def _judged(station: WebService, token: str, needed: Role, known: Accounts) -> A
     elif change_of(token) is not None and not (options.is_local and needed == "viewer"):
         lapsed = (account := known.made_with(token)) and not account.user.revoked
         cause = _LAPSED if lapsed else "this token is revoked, or is not of this cluster"
-        raise HTTPException(401, cause, _CHALLENGE)
+        raise HTTPException(401, cause, CHALLENGE)
     elif not options.is_local:
-        raise HTTPException(401, "this station needs its token", _CHALLENGE)
+        raise HTTPException(401, "this station needs its token", CHALLENGE)
     else:
         caller = Caller(None, "viewer" if has_users or needed == "viewer" else "administrator")
     if ROLES.index(caller.role) >= ROLES.index(needed):
         return Admitted(caller, token, needed, has_users, known.next_id)
     if caller.name is None:
-        raise HTTPException(401, "this cluster has users, so this needs a token", _CHALLENGE)
+        raise HTTPException(401, "this cluster has users, so this needs a token", CHALLENGE)
     raise HTTPException(403, f"this needs an {needed}, and {caller.name} is only {_a(caller.role)}")
 
 

@@ -120,6 +120,6 @@ def create_app(backend: Backend, options: WebOptions, alerting: Alerting) -> Fas
         allow_origins=stations,
         allow_methods=["GET", "POST"],
         allow_headers=["Authorization", "Idempotency-Key", "Last-Event-ID"],
-        expose_headers=[STALE],
+        expose_headers=[STALE, "WWW-Authenticate"],
     )
     return app

@@ -25,9 +25,10 @@ from oddspan.api.headers import STALE
 from oddspan.errors import UserError
 from oddspan.log.database import StoreError
 from oddspan.net.outbound import is_loopback
-from oddspan.web.access import READING, admit, admitted
+from oddspan.web.access import CHALLENGE, READING, admit, admitted
 from oddspan.web.rendered import NOT_CAUGHT_UP, RETRY
 from oddspan.web.service import WebService, is_event_source, unavailable
+from oddspan.web.tokens import LeaseEnded
 
 log = logging.getLogger(__name__)
 
@@ -164,7 +165,9 @@ class Guard:
             # A browser's EventSource gives up for good on a 503, but asks again after a stream that ends.
             if is_event_source(request):
                 return Response(RETRY + NOT_CAUGHT_UP, media_type="text/event-stream")
-            return unavailable(str(error))
+            answer = unavailable(str(error))
+            answer.headers.update(CHALLENGE if isinstance(error, LeaseEnded) else {})
+            return answer
         return None
 
     def _refusal(self, request: Request) -> Response | None:

@@ -18,7 +18,10 @@ from oddspan.runtime.process import together
 LEASE_S: Final = 3600
 ALARMS_LEASE_S: Final = 24 * 3600
 """The engineer on call must see what has paged, also at the last station that is alive."""
-ALARM_PATHS: Final = "/api/alarms", "/api/pending/alarms", "/api/site", "/api/status", "/api/me", "/metrics"
+ALARM_PATHS: Final = {
+    *("/api/alarms", "/api/pending/alarms", "/api/status", "/metrics"),
+    *("/api/site", "/api/layout", "/api/me"),  # The dashboard shows no alarm without these.
+}
 FILE: Final = "tokens-checked"
 """It holds the time of a recent check, so that a restart neither ends the lease nor renews it."""
 WRITE_S: Final = 60
@@ -28,15 +31,19 @@ _ENDED: Final = (
 )
 
 
+class LeaseEnded(Unavailable):
+    """Another station may take the token, and another token may do here."""
+
+
 class TokenLease:
     def __init__(self, backend: Backend, users: Users, folder: Path, wall_s: Callable[[], float]) -> None:
         self._backend, self._users, self._path, self._wall_s = backend, users, folder / FILE, wall_s
         self._checked_s = 0.0
 
     def require(self, path: str) -> None:
-        """Raises Unavailable unless a user's token still counts for this path."""
+        """Raises LeaseEnded unless a user's token still counts for this path."""
         if not self.covers(path):
-            raise Unavailable(_ENDED)
+            raise LeaseEnded(_ENDED)
 
     def covers(self, path: str) -> bool:
         if self._age_s > WRITE_S and self._backend.status().saving:

@@ -20,9 +20,10 @@ export const pause = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
 /** A station's answer that is not a success. The message is the station's own. */
 export class Refusal extends Error {
-  constructor(status, detail) {
+  constructor(status, detail, asksForToken = false) {
     super(typeof detail === "string" ? detail : `the station answered ${status}`);
     this.status = status;
+    this.asksForToken = asksForToken;
   }
 }
 
@@ -40,7 +41,7 @@ async function open(url, signal, post) {
   });
   if (response.ok) return response;
   const problem = await response.json().catch(() => ({}));
-  throw new Refusal(response.status, problem.detail);
+  throw new Refusal(response.status, problem.detail, response.headers.has("WWW-Authenticate"));
 }
 
 /** A station that only awaits its alarms can show its rounds already. */
@@ -127,7 +128,7 @@ export class Stations {
       station.locked = false;
     } catch (error) {
       station.status = null;
-      station.locked = error.status === 401;
+      station.locked = error.status === 401 || error.asksForToken === true;
     }
     this.#choose();
     if (station.locked && this.all.every((each) => !each.status)) askForToken(tried);
