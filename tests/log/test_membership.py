@@ -15,14 +15,15 @@ from harness.log.workload import Rounds, exact
 from oddspan.errors import LastingError, UserError
 from oddspan.log.disks import Disks
 from oddspan.log.membership import MEMBERSHIP, last_membership
-from oddspan.log.messages import Fetch
+from oddspan.log.messages import Fetch, Heartbeat
 from oddspan.log.node import ReplicaNode
 from oddspan.log.reader import StoreReader
-from oddspan.log.record import LogHead
-from oddspan.log.replica import State
+from oddspan.log.record import Identity, LogHead
+from oddspan.log.replica import Replica, ReplicaReport, Role, State
 from oddspan.log.seating import LEAVE_OUT_S
 from oddspan.log.tools import backup, promote
 from oddspan.log.transfer import LEAST_CHUNK_BYTES, MOST_RETRY_S
+from oddspan.log.trust import Trust
 
 cluster = replacements.cluster
 
@@ -595,6 +596,18 @@ def test_empty_stations_take_a_copy_s_log_once_their_files_have_dropped_a_dead_s
     assert (
         stations.run_until(lambda: stations.status("a").rounds == stations.status("x").rounds, 5) is not None
     )
+
+
+@pytest.mark.parametrize("order", ["acx", "axc", "xca", "cax"])
+def test_an_empty_station_takes_a_station_s_past_and_not_that_of_a_copy_from_an_earlier_restore(order):
+    identity = Identity("log", 0, "site", (*"abc",))
+    held = ReplicaReport(State(6, LogHead.origin(identity)), Role.RECOVERING, 1, None)
+    beats = {name: Heartbeat(identity, held, disks=Disks().replacing(*"abc", kept=0)) for name in "ax"}
+    beats["c"] = Heartbeat(None, ReplicaReport(State(lost=True), Role.RECOVERING, 1, None))
+    trust = Trust(Replica("b", identity.stations, State(lost=True), 1), None, Disks(), 0)
+    for name in *order, "x", "a":
+        trust.admits(name, beats[name], None, 1)
+    assert trust.disks.lineage == beats["a"].disks.lineage and "must be emptied" in trust.strangers["x"]
 
 
 def test_a_copy_of_an_earlier_log_does_not_stop_an_empty_station_from_taking_the_new_one():

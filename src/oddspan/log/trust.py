@@ -58,14 +58,17 @@ class Trust:
         others = {*self._replica.founders} - {self._name}
         holders = {name: each for name, each in self._shown.items() if each.identity}
         empty = {name for name, each in self._shown.items() if not (each.identity or each.stalled)}
-        shown = [each for name, each in holders.items() if name in others or others <= empty]
-        logs = {each.identity for each in shown if each.identity}
+        shown = {name: each for name, each in holders.items() if name in others or others <= empty}
+        logs = {each.identity for each in shown.values() if each.identity}
         if len(logs) == 1 and (others <= self._shown.keys() or self.has_met(now_s)):
             (self.identity,) = logs
             self._replica.founders = self.identity.stations
             # Or the log would pass for a new one until that peer's next beat.
-            term = max(each.report.state.term for each in shown)
+            term = max(each.report.state.term for each in shown.values())
             self._replica.state = State(term, LogHead.origin(self.identity), lost=True)
+            for name, each in shown.items():  # Or the next beat, of a copy too, would decide on its past.
+                if not self.other_past(name, each):
+                    self._compare_disks(each.disks)
 
     def _compare_disks(self, theirs: Disks) -> None:
         replica, name, disks = self._replica, self._name, self.disks.merged(theirs)
