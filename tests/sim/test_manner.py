@@ -4,7 +4,7 @@ import pytest
 
 from harness.sites import with_cells
 from harness.web.fake import Log
-from harness.web.helpers import small_site, without
+from harness.web.helpers import small_site, with_sensor, without
 from oddspan.sim.world import _manner
 
 
@@ -30,3 +30,10 @@ def test_a_host_that_has_missed_only_a_retirement_is_still_heard(log, name):
     before = _manner(log.site)
     log.edit(**without(name))
     assert _manner(log.site) == before
+
+
+def test_a_host_follows_an_added_sensor_whose_number_comes_after_a_gateways(log):
+    before = _manner(log.site)
+    log.edit(**with_sensor("new"))
+    assert not log.site.in_use([40])[0]
+    assert _manner(log.site) != before

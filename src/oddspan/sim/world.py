@@ -79,6 +79,7 @@ def _manner(site: Site) -> str:
         sifted[unplaced] = np.array([*places, RELAY], np.int8)[earlier.channels_of(sensors[unplaced])]
         unplaced = unplaced[~earlier.in_use(sensors[unplaced]) & bool(earlier.previous)]
         earlier = earlier.previous or earlier
+        unplaced = unplaced[sensors[unplaced] < earlier.sensors]  # A gateway leaves a gap in the numbers.
     digest = hashlib.sha256(sifted.tobytes().rstrip(b"\0")).hexdigest()
     return ascii((site.gauges.manner if site.gauges else "", site.settings.bridge, ranges, digest))
 
