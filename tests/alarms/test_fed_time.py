@@ -87,6 +87,15 @@ def test_a_fed_shelf_ends_by_the_fed_rounds_and_what_rose_under_it_pages(story):
     ]
 
 
+def test_no_round_of_the_mesh_ends_a_fed_shelf_by_the_rule_of_0_5_0(story):
+    """Amid the upgrade, such a station goes on from today's checkpoint, and may save what it finds."""
+    story.play(3, damaged(-100))
+    story.act(Act(b"1", (story.alarm,), "", "", lasts_ms=10 * STEP_MS))
+    with closing(indexed(story.log)) as index:
+        (shelf,) = index.memory.panel.shelves.values()
+    assert shelf.until_round > story.log.tip.rounds + YEAR_MS // 1000
+
+
 def works(sensors, rounds):
     return PlanWorks(b"1", sensors, None, None, None, rounds * STEP_MS, START_MS, "", "")
 

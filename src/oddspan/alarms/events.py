@@ -14,7 +14,8 @@ from oddspan.detect.limits import LimitName
 from oddspan.log.decision import Ranges
 
 GROUP: Final = -1
-BY_FED_TIME: Final = -1
+BY_FED_TIME: Final = 2**31 - 1
+"""A round that never comes, so a station of 0.5.0 ends such a shelf only by its time."""
 
 
 class AlarmId(NamedTuple):

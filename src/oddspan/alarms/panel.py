@@ -532,9 +532,9 @@ class Panel(Struct, omit_defaults=True):
         """The count of rounds ends a shelf where the times have gone back, and no clock is kept."""
         schedule, outlived, self.outlived = self.tracker.schedule, self.outlived, set()
         timed = self.run_out(schedule.time_ms(self._round, site)) if schedule.dated else set()
-        shelves = (
-            (t, own) for t, own in self.shelves.items() if own.until_round != BY_FED_TIME or not site.fed
-        )
+        shelves = self.shelves.items()
+        if not site.fed:
+            timed |= {tag for tag, own in shelves if own.until_round == BY_FED_TIME}
         return timed | {t for t, own in shelves if self._round >= own.until_round or (t, own.act) in outlived}
 
     def _unshelve(self, tags: Iterable[str]) -> tuple[list[StoredAlarm], list[StoredEvent]]:
