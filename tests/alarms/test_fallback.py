@@ -392,3 +392,13 @@ def test_brief_damage_pages_though_it_passes_over_the_last_of_it(tmp_path, slow_
     changes = told(fallback_of(backend := FakeBackend(log), LogLength(0, 0)), backend, is_stuck=True)
     with symptom():
         assert changes
+
+
+def test_a_sound_gauge_does_not_page_though_it_passes_over_its_late_twins_last_readings(tmp_path, slow_rules):
+    log, twins = Log(site := two_sided(tmp_path)), [400, 400, 400, *SOUND[3:]]
+    for tick in range(60):
+        log.save_late(verdict(site, True, tick, twins, [1, 2] * (tick >= 50)))
+    with closing(indexed(log)) as index:
+        assert not any(each.event.rise.reading for each in index.events(0, 9))
+    changes = told(fallback_of(backend := FakeBackend(log), LogLength(0, 0)), backend)
+    assert not any(each.reading for each in changes)

@@ -41,6 +41,8 @@ READ_S: Final = 3.0
 _READ_BYTES: Final = 16 << 20
 _AT_A_READ: Final = 64
 _LEFT_OVER: Final = 100_000
+_CARRIED_ROUNDS: Final = 120
+"""An hour of usual rounds, for which a reading is a peer by default."""
 _PROGRESS: Final[msgspec.msgpack.Decoder[Findings | Delivered]] = msgspec.msgpack.Decoder(
     Findings | Delivered
 )
@@ -226,9 +228,15 @@ class FallbackAlarms:
             lanes[each.lane].append(each)
         for lane, verdicts in lanes.items():
             if len(verdicts) > count and self._uncut[lane] <= 0:
-                self._left += ((each.is_round, each.number) for each in verdicts[:-count])
+                fuller = _fuller_before(verdicts[-count - _CARRIED_ROUNDS :], count) if lane[1] else None
+                self._left += (
+                    (each.is_round, each.number) for each in verdicts[:-count] if each is not fuller
+                )
                 del verdicts[:-count]
                 own.break_counts(*lane)
+                if fuller:
+                    _take(own, fuller)
+                    own.break_counts(*lane)
                 self._uncut[lane] = self._backend.site.alarms.on_rounds if lane[1] else 0
         kept = (each for verdicts in lanes.values() for each in enumerate(verdicts))
         turns = sorted((place, each.lane == self._last_lane, each) for place, each in kept)
@@ -244,6 +252,15 @@ class FallbackAlarms:
                 records: Sequence[LogRecord] = self._reader.read(partial(read, number, 1))
                 for verdict in filter(None, map(_SavedVerdict.of, records)):
                     _take(own, verdict)
+
+
+def _fuller_before(rounds: list[_SavedVerdict], count: int) -> _SavedVerdict | None:
+    """The latest of a feed's fullest, if the last so many have fewer readings. Its own are their peers."""
+    decisions = [Decision.decode(each.body, explained=False) for each in rounds]
+    most, place = max(
+        (each.covered * (each.decided_slot == 0), n) for n, each in enumerate(decisions[:-count])
+    )
+    return rounds[place] if most > decisions[-count].covered else None
 
 
 def _take(own: Forecast, verdict: _SavedVerdict) -> None:
