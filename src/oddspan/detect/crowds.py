@@ -82,11 +82,15 @@ def hidden_in(scene: ChannelState, failed: Collection[int]) -> HiddenReadings:
 def naming_lane(scene: ChannelState, failed: Mapping[int, int]) -> Lane:
     """Asks for the names that it lacks within d of where the channel's `failed` sensors last lay apart.
 
+    The same goes for the unlisted readings there, whose other company may lie further in.
     It does not follow one that has left that place. A mended one would lead it among all the sound ones.
     """
     histogram, d = scene.finding.histogram, scene.query.threshold or 0
     known = histogram.named | histogram.watched
     places = np.array([at for s, at in failed.items() if abs(known.get(s, at) - at) < d], np.int64)
+    listed = {each.sensor for each in scene.finding.verdict.threshold}
+    joined = np.array([value for s, value in histogram.named.items() if s not in listed], np.int64)
+    places = np.append(places, joined[company(joined, np.sort(places), d) > 0])
     near = spans.between(places - d + 1, places + d - 1)
     lacking = _is_unnamed(histogram) & spans.touches(near, histogram.low, histogram.high)
     if not lacking.any():
