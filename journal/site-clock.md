@@ -43,6 +43,16 @@ With the loggers an hour slow, 0.4.1 paged both during the works, and this relea
 **Two truths.** A logger that uploads at 13:00 what it dated up to 12:00 is either an hour slow or an hour behind with its uploads. Nothing in the records tells which, and the dates are believed.
 The same holds for records that each take five minutes to come. There the clock is taken to be slow, as that is the commoner cause, and works end five minutes early.
 
+Two other readings of the lag were tried later, each as a patch of a few lines. The works last ten minutes, and each absence is long enough to page.
+
+| rule | records take 10 min: an earlier absence | the clock is 10 min slow: the planned absence | a slow clock and batches: a later absence | right clocks, batches that end 10 min before their upload | of the 40 seeds above |
+|---|---|---|---|---|---|
+| **Today's** | Hidden | Excused | Hidden | Right | All pass |
+| [Excuse only what lies in the works by both clocks](patches/works-by-both-clocks.patch) | Pages | Pages wrongly | Hidden | Right | 23 fail |
+| [Measure the lag at each batch's end](patches/lag-of-batches.patch) | Hidden | Excused | Pages | An earlier absence is hidden, and the planned one pages | All pass |
+
+Each only moves the error to the other truth with the same records. Batches that end before their upload are common, as two loggers that upload in turn give them. A cure needs the source to declare its clock's error.
+
 **Costs.** When a slow clock is set right, its first round seems to be ahead by the old lag, and ends the works that have less left. If the time of a played site goes back, works under way
 stop excusing, and apply again when their dates come. Both page too much at worst.
 

@@ -12,3 +12,6 @@ would not cure a limit's event that 0.4.0 repeats for a newer leader, and it is 
 `sequence` would differ from 0.4.0's as well. The changelog gives the step for receivers.
 
 **Test.** `test_a_delivery_that_is_repeated_across_the_upgrade_has_the_same_body`, an expected failure.
+
+**A second look.** The same holds for the upgrade from 0.4.1, whose bodies have since gained `fed` and `drifts`. 0.5.0 has been released with those fields, and with the body's hash as its key.
+Another key, or a body without them, would change every delivery that is repeated across the upgrade from 0.5.0. So either would move the bug to more users.
