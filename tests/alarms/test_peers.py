@@ -7,7 +7,6 @@ import pytest
 from msgspec import msgpack, structs
 
 from harness.hangers import DECK, HANGERS, SLACK, acknowledge_all, bridge, new_zeros, reset
-from harness.known import cases, known_issue, symptom
 from harness.sites import write_site
 from harness.web.fake import Log
 from oddspan.alarms.panel import Panel
@@ -231,9 +230,7 @@ def test_the_second_query_lists_what_a_plain_count_of_peers_does(tmp_path, seed)
         assert {s for s, course in courses.items() if course.at(tick)} == apart
 
 
-@pytest.mark.parametrize(
-    "kept_bytes", cases([2**19, 6000], known_issue("only the latest readings are judged again"), 6000)
-)
+@pytest.mark.parametrize("kept_bytes", [2**19, 6000])
 def test_a_brief_failure_in_a_crowd_alarms_however_late_the_crowd_s_failure_is_known(
     tmp_path, monkeypatch, kept_bytes
 ):
@@ -247,5 +244,20 @@ def test_a_brief_failure_in_a_crowd_alarms_however_late_the_crowd_s_failure_is_k
         feed.late(tick, rows[tick])
     risen = {sensor for _, sensor in feed.play(rows[100:])}
     assert risen - {SLACK} == {*FIVE, 20}
-    with symptom():
-        assert SLACK in risen
+    assert SLACK in risen
+
+
+@pytest.mark.parametrize("origin", [SLACK, HANGERS], ids=["from a large crowd", "from a small one"])
+def test_old_readings_are_kept_only_where_a_member_came_to_a_crowd(tmp_path, monkeypatch, origin):
+    monkeypatch.setattr("oddspan.alarms.failures._KEPT_BYTES", 12_000)
+    feed, rows = Feed(tmp_path), bridge(200)
+    rows[:, HANGERS + 10 :], rows[5:, FIVE], rows[20:, 20], rows[90:93, origin] = 6000, 4000, 4000, 4000
+    rows += np.random.default_rng(0).integers(0, D // 4, rows.shape)
+    feed.play(rows[:1])
+    feed.play(rows[1:20], range(HANGERS))
+    assert feed.play(rows[20:]) == []
+    assert {each.instant for each in feed.panel.tracker.outliers.hindsight.arrivals}.isdisjoint(range(23, 90))
+    for tick in range(1, 20):
+        feed.late(tick, rows[tick])
+    assert sorted(sensor for _, sensor in feed.rises if sensor == origin) == [origin]
+    assert {sensor for _, sensor in feed.rises} == {*FIVE, 20, origin}

@@ -4,20 +4,24 @@
 2. A reset ends that from then on, and changes nothing before it.
 3. A late verdict can show that a sensor had failed at instants that were judged with it as a peer. So the
    readings that it could have hidden are kept, and are judged again.
+4. Of older readings, only those are kept with which a sensor came to a crowd. A failure in it begins so.
 """
 
-from bisect import bisect_left
+from bisect import bisect_left, insort
 from collections.abc import Iterator
+from heapq import merge
 from itertools import takewhile
 from operator import attrgetter
 from typing import Final, NamedTuple
 
+import numpy as np
 from msgspec import Struct, field
 
 from oddspan.alarms.chronology import Chronology
 from oddspan.alarms.marks import DEADBAND, Course, ListedReading
 from oddspan.alarms.peers import SmallCrowds
 from oddspan.alarms.stretches import without
+from oddspan.alarms.tracks import Delays
 from oddspan.log.decision import Ranges
 from oddspan.settings.schema import Channel
 from oddspan.site.model import Site
@@ -25,7 +29,7 @@ from oddspan.site.model import Site
 SERIOUS: Final = 2
 """In thresholds. With less, sound gauges that traffic lists page twice, and deprive others of their peers."""
 _KEPT_BYTES: Final = 2**19
-"""About 20,000 readings. More lets a later backlog show a brief failure, but enlarges checkpoints."""
+"""About 20,000 of the latest readings, and as many older ones. More lets a later backlog show a brief failure, but enlarges checkpoints."""
 _KEPT_FAILURES: Final = 1024
 _INSTANT: Final = attrgetter("instant")
 FOR_EVER: Final = 2**62
@@ -52,6 +56,18 @@ class JudgedCrowds(Struct, array_like=True):
     def size(self) -> int:
         return sum(len(each.data) for each in self.crowds.values())
 
+    def has_arrivals(self, before: "JudgedCrowds | None") -> bool:
+        """Whether any of its readings is new to these crowds, or lies d from where it did."""
+        if before is None or before.revision != self.revision or self.crowds.keys() - before.crowds.keys():
+            return True
+        for index, own in self.crowds.items():
+            (sensors, values, is_asked), old = own.table, before.crowds[index].table
+            _, now, then = np.intersect1d(sensors, old[0], return_indices=True)
+            stays = abs(values[now] - old[1, then]) < own.threshold
+            if is_asked[now][stays].sum() < is_asked.sum():
+                return True
+        return False
+
 
 class Hindsight(Struct, omit_defaults=True):
     judged: list[JudgedCrowds] = field(default_factory=list)
@@ -61,19 +77,36 @@ class Hindsight(Struct, omit_defaults=True):
     """Those whose alarms have been reset, up to then."""
     off: int = 0
     """The last `off_rounds`, once it has kept any readings."""
+    arrivals: list[JudgedCrowds] = field(default_factory=list)
+    """Rule 4, in the order of their instants."""
+    passed: JudgedCrowds | None = None
+    """The last that has left the latest ones."""
+    due: int = 0
+    """So many more are kept for the last arrival."""
 
-    def keep(self, own: JudgedCrowds, off: int) -> None:
-        self.off = off if own.crowds or self.off else 0
-        index = bisect_left(self.judged, own.instant, key=_INSTANT)
-        old = [each for each in self.judged[index : index + 1] if each.instant == own.instant]
-        self.judged[index : index + len(old)] = [own] if own.crowds else []
-        self.size += own.size - sum(each.size for each in old)
+    def keep(self, own: JudgedCrowds, rule: Delays) -> None:
+        self.off = rule.off if own.crowds or self.off else 0
+        del self.arrivals[_among(self.arrivals, own.instant, own.instant + 1)]
+        old = _among(self.judged, own.instant, own.instant + 1)
+        self.size += own.size - sum(each.size for each in self.judged[old])
+        self.judged[old] = [own] if own.crowds else []
         while self.size > _KEPT_BYTES:
-            self.size -= self.judged.pop(0).size
+            self.size -= (oldest := self.judged.pop(0)).size
+            self._pass(oldest, rule.on)
+
+    def _pass(self, own: JudgedCrowds, on: int) -> None:
+        if own.has_arrivals(self.passed):
+            self.due = on
+        if self.due:
+            insort(self.arrivals, own, key=_INSTANT)
+            size = sum(each.size for each in self.arrivals)
+            while size > _KEPT_BYTES:
+                size -= self.arrivals.pop(0).size
+        self.passed, self.due = own, max(self.due - 1, 0)
 
     def judged_at(self, instants: Ranges) -> Iterator[JudgedCrowds]:
         for both in instants:
-            yield from self.judged[slice(*(bisect_left(self.judged, each, key=_INSTANT) for each in both))]
+            yield from merge(*(own[_among(own, *both)] for own in (self.arrivals, self.judged)), key=_INSTANT)
 
     def end(self, sensor: int, course: Course, instant: int, chronology: Chronology) -> None:
         """Rule 2."""
@@ -87,6 +120,10 @@ class Hindsight(Struct, omit_defaults=True):
             if not is_proved and (own := listed.get(sensor)) and own.certain and first <= own.instant < stop:
                 threshold = site.channels[site.channel_of[sensor]].threshold_steps or 1
                 self.reset[index] = Failure(sensor, first, stop, own.distance >= SERIOUS * threshold)
+
+
+def _among(judged: list[JudgedCrowds], first: int, stop: int) -> slice:
+    return slice(bisect_left(judged, first, key=_INSTANT), bisect_left(judged, stop, key=_INSTANT))
 
 
 def has_failed(course: Course, off: int, channel: Channel) -> bool:

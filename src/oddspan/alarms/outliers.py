@@ -179,7 +179,7 @@ class OutlierAlarms(Struct, omit_defaults=True):
                 case.certain = True
                 news.confirmed.append(case.alarm)
         if at.is_fuller:
-            self.hindsight.keep(JudgedCrowds(at.instant, site.revision, time_ms, verdict.crowds), rule.off)
+            self.hindsight.keep(JudgedCrowds(at.instant, site.revision, time_ms, verdict.crowds), rule)
         changed = self._page_news(rule, at, round, heed, news) | listed.keys()
         if at.late and self.hindsight.off:
             self.hindsight.prove(listed, site)

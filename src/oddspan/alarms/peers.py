@@ -52,6 +52,7 @@ class SmallCrowds(Struct, array_like=True):
     data: bytes
     known: int
     lacking: int
+    threshold: int = 0
 
     @property
     def table(self) -> Table:
@@ -133,7 +134,8 @@ def compared_within(
             for each in (decision.unreached, decision.no_reading)
         )
         known = len(_members(site)[index]) - lacking - blank
-        crowds[index] = SmallCrowds(table.astype("<i8").tobytes(), known, lacking)
+        d = site.channels[index].threshold_steps or 1
+        crowds[index] = SmallCrowds(table.astype("<i8").tobytes(), known, lacking, d)
         apart = [*apart_in({index: crowds[index]}, failed, site)]
         channels[index] = channels[index]._replace(threshold=[*listed, *apart])
         among_failed.update(each.sensor for each in apart)
@@ -177,7 +179,7 @@ def _small_crowds(own: ChannelReadings, k: int, d: int) -> SmallCrowds | None:
         np.convolve(is_small, np.ones(2 * k + 3))[k + 1 : -k - 1] > 0
     )  # Distances are measured to these.
     table = np.array([own.sensors[order], ordered, own.is_asked[order] & is_small], "<i8")[:, is_near]
-    return SmallCrowds(table.tobytes(), own.known, own.lacking)
+    return SmallCrowds(table.tobytes(), own.known, own.lacking, d)
 
 
 def _is_sparse(values: Steps, peers: Steps, k: int, d: int) -> NDArray[np.bool_]:
