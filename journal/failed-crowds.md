@@ -6,7 +6,7 @@ A reading with k others near it is no outlier. So once k members had failed to o
 
 ## The design
 1. The alarms tell the station which members have failed, and where each last lay 2 d apart.
-2. Where leaving those out would make a named reading an outlier, the verdict saves the readings around it. It also says within which *whole spans* it has left none out.
+2. A *failed crowd* is a group of over k readings that a gap of d parts from the others, and that lies within 2 d of failed members. Where leaving those out would make one of its readings an outlier, the verdict saves the readings around it. It also says within which *whole spans* it has left none out.
 3. The alarms ask their usual second query within those spans. They assume k peers just outside each, so they never list a reading wrongly.
 4. The planner sees such a crowd as one outlier, so its plans go on naming that place. If a plan does not, the round asks once more, in the pass that fetches watched values.
 
@@ -39,7 +39,24 @@ The mesh is the real conductor behind a paper mesh. Each figure is the mean of 2
 
 The further pages were those of the first ten, whose spells ended when the eleventh came.
 
+## A wrong guess: any hidden reading
+The first version knew no crowds. It saved and asked around every reading that failed members hid, and I expected that to be none on a site without such a crowd.
+The made-up hangers agreed. The reference sites did not: their thresholds are tight, so some 30 sound gauges in the channels' tails count as failed, and leaving those out made the next ones outliers.
+
+| 600 rounds of `traffic` behind a paper mesh | before | any hidden reading | only in failed crowds |
+|---|---|---|---|
+| Pages | 770 | 847 | 770 |
+| Rounds with whole spans | 0 | 543 | 7 |
+| Rounds that asked for names | 0 | 35 | 0 |
+| The busiest relay's charge for queries and summaries | 298 µC a round | 334 | 293 |
+
+`hot`, `steady` and `field` had asked in 16, 60 and 80 rounds, and then asked in none. The fall to 293 is the luck of the plans.
+
+The same version took a backtest's verdict on 6,000 sensors from 0.33 to 3.4 ms. Looking for crowds first makes that 0.6 to 0.7 ms.
+In a flood, the further values of a feed without values also made `back` call 155 of 1,609 sound sensors `not back`, where it had been 113. It now saves none there, as alarms leave nobody out in a flood.
+
 ## What stays
+A crowd that stragglers join to the sound readings is not named, so it pages as it did before. A feed with every value finds it.
 More than k members that fail in the same rounds were never outliers, so none is known to have failed. A feed misses those too.
 A crowd that had formed under 0.5.0 has ended its spells, and stays company until its members are mended.
 A round without time for a further pass saves no span if its plan names none. After ten such rounds in a row, the spells end and page as they did before.

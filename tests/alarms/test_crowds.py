@@ -80,6 +80,32 @@ def test_a_mended_member_does_not_have_the_sound_ones_named(tmp_path):
     assert not any(map(whole_spans, told.decisions))
 
 
+def test_failed_members_in_a_channel_s_sound_tail_cost_no_pass_and_page_no_neighbour(tmp_path):
+    rows = failing(40)
+    rows[:, 100:140] = 6400 + np.arange(40) * D // 5
+    rows[:, [SLACK, *FIVE, 20]] = 6200
+    rows[:10, 130:133] = 20_000 + 1000 * np.arange(3)
+    told = Told(site_of(tmp_path, rows), "mesh")
+    told.play(rows)
+    assert not any(map(whole_spans, told.decisions))
+    assert {sensor for _, sensor in told.rises}.isdisjoint(range(100, 130))
+
+
+@pytest.mark.parametrize("apart", [2 * D, 5 * D // 2])
+def test_a_lone_failed_member_does_not_have_a_tight_channel_named(tmp_path, apart):
+    rows = np.random.default_rng(0).integers(0, D // 10, (30, 600)).astype(float)
+    rows[5:, SLACK] = -apart
+    told = Told(site_of(tmp_path, rows), "mesh")
+    assert told.play(rows) == [(7, SLACK)]
+    assert {len(each.explanation.passes) for each in told.decisions[10:]} == {1}
+
+
+def test_a_channel_without_readings_hides_none(tmp_path):
+    rows = failing(12)
+    rows[10:] = np.nan
+    assert all(Told(site_of(tmp_path / way, rows), way).play(rows) == [(7, SLACK)] for way in WAYS)
+
+
 def test_a_new_leader_goes_on_naming_a_failed_crowd(tmp_path):
     rows = failing()
     told = Told(site_of(tmp_path, rows), "mesh")
@@ -146,7 +172,12 @@ def test_the_saved_spans_are_whole_and_list_only_what_a_plain_count_of_peers_doe
         for sensor, value, distance, _ in own.decision.channels[0].threshold:
             assert value == truth[sensor][0] and D <= distance <= truth[sensor][1]
         missed = {sensor for sensor in truth if truth[sensor][3]} - own.among_failed
-        assert all(way == "mesh" and truth[sensor][1] < 3 * D for sensor in missed)
+        order = np.argsort(row)
+        for crowd in np.split(order, np.flatnonzero(np.diff(row[order]) >= D) + 1):
+            if abs(row[crowd, None] - row[failed]).min(axis=1).max() <= 2 * D:
+                assert all(
+                    way == "mesh" and truth[sensor][1] < 3 * D for sensor in missed.intersection(crowd)
+                )
         found += len(own.among_failed)
     assert found > 100
 

@@ -29,7 +29,7 @@ from oddspan.site.model import Site
 SERIOUS: Final = 2
 """In thresholds. With less, sound gauges that traffic lists page twice, and deprive others of their peers."""
 _KEPT_BYTES: Final = 2**19
-"""About 20,000 of the latest readings, and as many older ones. More lets a later backlog show a brief failure, but enlarges checkpoints."""
+"""About 20,000 readings, and as many older ones. More shows more brief failures, but enlarges checkpoints."""
 _KEPT_FAILURES: Final = 1024
 _INSTANT: Final = attrgetter("instant")
 FOR_EVER: Final = 2**62

@@ -22,13 +22,11 @@ from numpy.typing import NDArray
 
 from oddspan.alarms.samples import INSTANT, SENSOR, VALUE, Table, steps_under
 from oddspan.detect import spans
-from oddspan.detect.crowds import WholeSpan, company
+from oddspan.detect.crowds import MOST_FAILED, WholeSpan, company
 from oddspan.detect.exact import StepOutlier
 from oddspan.log.decision import PEAKS, ChannelVerdict, Decision, members
 from oddspan.site.due import slow_stretches
 from oddspan.site.model import Site, within
-
-_MOST_FAILED: Final = 1 / 4
 
 Steps = NDArray[np.float64]
 
@@ -152,7 +150,7 @@ def apart_in(crowds: dict[int, SmallCrowds], failed: list[int], site: Site) -> I
 
 
 def _may_leave_out(failed: int, known: int, k: int) -> bool:
-    return failed <= _MOST_FAILED * known and known - failed > k
+    return failed <= MOST_FAILED * known and known - failed > k
 
 
 def _apart(own: ChannelReadings, is_peer: NDArray[np.bool_], k: int, d: int) -> list[StepOutlier]:
@@ -171,7 +169,7 @@ def _small_crowds(own: ChannelReadings, k: int, d: int) -> SmallCrowds | None:
     """A gap of d parts two crowds. One is small if it could have under k peers, and lists none as it is."""
     ordered = np.sort(own.values)
     sizes = np.diff(np.flatnonzero(np.diff(ordered, prepend=-np.inf, append=np.inf) >= d))
-    is_small = sizes <= k + _MOST_FAILED * own.known
+    is_small = sizes <= k + MOST_FAILED * own.known
     if not (is_small & (sizes > k)).any():
         return None
     order, is_small = np.argsort(own.values), np.repeat(is_small, sizes)

@@ -2,6 +2,9 @@
 
 Alarms do not count failed members as company, so they must know every reading near them. A verdict that saves
 only some values therefore saves these too, and says within which spans it has left none out.
+
+It does so only in a *failed crowd*: readings that a gap of d parts from the others, and that lie around
+failed members. Under a tight threshold, the sound tail of a channel would otherwise be named in every round.
 """
 
 from collections.abc import Collection, Mapping
@@ -13,12 +16,16 @@ from numpy.typing import NDArray
 
 from oddspan.detect import spans
 from oddspan.detect.cost import ChannelState
-from oddspan.detect.exact import Ints
+from oddspan.detect.exact import FAR, Ints
 from oddspan.detect.histogram import ChannelHistogram
 from oddspan.detect.query import HIGHEST, LOWEST, NAMES, Lane
 from oddspan.detect.refine import limited
 from oddspan.detect.spans import Mask, Spans
 
+MOST_FAILED: Final = 1 / 4
+"""Of a channel. So many more likely have a wrong threshold, and stay company."""
+_REACH: Final = 2
+"""In thresholds. So near a failed member lies all of its crowd."""
 _MOST_PEERS: Final = 4
 """Times k + 1. With more near the failed members, a load has brought the sound ones, and none is hidden."""
 
@@ -43,72 +50,104 @@ def company(values: NDArray[Any], peers: NDArray[Any], d: int) -> NDArray[np.int
     return np.asarray(np.searchsorted(peers, values + d) - np.searchsorted(peers, values - d, "right"))
 
 
-def hidden_among(
-    sensors: Ints, values: Ints, failed: Collection[int], k: int, d: int, unnamed: Spans | None = None
-) -> HiddenReadings:
-    """The channel's other readings lie in the `unnamed` spans.
-
-    A whole span reaches to the k-th peer on each side if it can, so that distances can be measured.
-    """
-    is_peer, unnamed = ~np.isin(sensors, [*failed]), spans.of(()) if unnamed is None else unnamed
-    if is_peer.all():
-        return HiddenReadings([], [], [])
-    peers = np.sort(values[is_peer])
-    is_hidden = (company(values, np.sort(values), d) > k) & (company(values, peers, d) - is_peer < k)
-    is_hidden &= ~spans.touches(unnamed, values - d + 1, values + d - 1)
-    own, named = values[is_hidden], spans.outside(unnamed)
-    padded = np.concatenate([np.full(k, LOWEST), peers, np.full(k, HIGHEST)])
-    lows = padded[np.searchsorted(padded[k:-k], own - d, "right")]
-    highs = padded[np.searchsorted(padded[k:-k], own + d) + 2 * k - 1]
-    room = named[np.searchsorted(named[:, 1], own)]
-    whole = spans.between(np.maximum(lows, room[:, 0]), np.minimum(highs, room[:, 1]))
-    hidden = sensors[is_hidden].tolist()
-    return HiddenReadings(
-        hidden,
-        sensors[spans.touches(whole, values, values)].tolist(),
-        [WholeSpan(hidden[0], low, high) for low, high in whole.tolist()],
-    )
+def hidden_among(sensors: Ints, values: Ints, is_failed: Mask, k: int, d: int) -> HiddenReadings:
+    """Of all a channel's readings."""
+    ordered = np.sort(values)
+    crowds = _failed_crowds(ordered, ordered, np.ones_like(ordered), values[is_failed], k, d)
+    return _hidden(sensors, values, is_failed, crowds, spans.EVERYTHING, k, d)
 
 
 def hidden_in(scene: ChannelState, failed: Collection[int]) -> HiddenReadings:
     """As far as the round's names show them."""
     histogram, (k, d, *_) = scene.finding.histogram, scene.query
-    if not d or histogram.named.keys().isdisjoint(failed):
+    if not d or not len(
+        crowds := _crowds_at(scene, [histogram.named[s] for s in failed if s in histogram.named])
+    ):
         return HiddenReadings([], [], [])
     sensors, values = np.array([*histogram.named.items()], np.int64).T
-    return hidden_among(sensors, values, failed, k, d, histogram.spans(_is_unnamed(histogram)))
+    named = spans.outside(histogram.spans(_is_unnamed(histogram)))
+    return _hidden(sensors, values, np.isin(sensors, [*failed]), crowds, named, k, d)
+
+
+def _hidden(
+    sensors: Ints, values: Ints, is_failed: Mask, crowds: Spans, named: Spans, k: int, d: int
+) -> HiddenReadings:
+    """All readings in the `named` spans are given.
+
+    A whole span reaches to the k-th peer on each side if it can, so that distances can be measured.
+    """
+    if not len(crowds):
+        return HiddenReadings([], [], [])
+    rows, peers = np.flatnonzero(spans.touches(crowds, values, values)), np.sort(values[~is_failed])
+    own = values[rows]
+    is_hidden = (company(own, np.sort(own), d) > k) & (company(own, peers, d) - ~is_failed[rows] < k)
+    is_hidden &= ~spans.touches(spans.outside(named), own - d + 1, own + d - 1)
+    own, hidden = own[is_hidden], sensors[rows[is_hidden]].tolist()
+    padded = np.concatenate([np.full(k, LOWEST), peers, np.full(k, HIGHEST)])
+    lows = padded[np.searchsorted(peers, own - d, "right")]
+    highs = padded[np.searchsorted(peers, own + d) + 2 * k - 1]
+    room = named[np.searchsorted(named[:, 1], own)]
+    whole = spans.between(np.maximum(lows, room[:, 0]), np.minimum(highs, room[:, 1]))
+    around = sensors[spans.touches(whole, values, values)].tolist()
+    return HiddenReadings(hidden, around, [WholeSpan(hidden[0], low, high) for low, high in whole.tolist()])
 
 
 def naming_lane(scene: ChannelState, failed: Mapping[int, int]) -> Lane:
-    """Asks for the names that it lacks within d of where the channel's `failed` sensors last lay apart.
-
-    The same goes for the unlisted readings there, whose other company may lie further in.
-    It does not follow one that has left that place. A mended one would lead it among all the sound ones.
-    """
-    histogram, d = scene.finding.histogram, scene.query.threshold or 0
-    known = histogram.named | histogram.watched
-    places = np.array([at for s, at in failed.items() if abs(known.get(s, at) - at) < d], np.int64)
-    listed = {each.sensor for each in scene.finding.verdict.threshold}
-    joined = np.array([value for s, value in histogram.named.items() if s not in listed], np.int64)
-    places = np.append(places, joined[company(joined, np.sort(places), d) > 0])
-    near = spans.between(places - d + 1, places + d - 1)
-    lacking = _is_unnamed(histogram) & spans.touches(near, histogram.low, histogram.high)
+    """Asks for the names that it lacks in failed crowds. `failed` has where each member last lay apart."""
+    histogram = scene.finding.histogram
+    lacking = _is_unnamed(histogram) & spans.touches(_crowds_in(scene, failed), histogram.low, histogram.high)
     if not lacking.any():
         return Lane()
     lane = limited(scene, Lane(spans.zones((histogram.spans(lacking), NAMES, 1))))
     return replace(lane, names=len(failed) + _MOST_PEERS * lane.cap)
 
 
-def thinned(scene: ChannelState, hidden: list[int]) -> ChannelState:
-    """For the planner, with one outlier in the place of each hidden crowd. Its plans then name the crowd."""
-    if not hidden:
-        return scene
+def thinned(scene: ChannelState, failed: Mapping[int, int]) -> ChannelState:
+    """For the planner, with one outlier in the place of each named failed crowd. Its plans then name that."""
     histogram = scene.finding.histogram
-    values = np.unique([histogram.named[sensor] for sensor in hidden])
-    count = histogram.count.copy()
-    count[np.searchsorted(histogram.high, values)] = np.diff(values, prepend=-np.inf) >= scene.query.threshold
+    if not len(crowds := _crowds_in(scene, failed)):
+        return scene
+    count, is_unnamed = histogram.count.copy(), _is_unnamed(histogram)
+    for first, stop in zip(
+        *spans.overlap(np.column_stack([histogram.low, histogram.high]), *crowds.T), strict=True
+    ):
+        if not is_unnamed[first:stop].any():
+            count[first], count[first + 1 : stop] = 1, 0
     finding = replace(scene.finding, histogram=replace(histogram, count=count))
     return replace(scene, finding=finding, readings=scene.readings - int((histogram.count - count).sum()))
+
+
+def _crowds_in(scene: ChannelState, failed: Mapping[int, int]) -> Spans:
+    """It follows no member that has left its place, as a mended one does."""
+    histogram, d = scene.finding.histogram, scene.query.threshold or 0
+    now = (histogram.named.get(sensor, histogram.watched.get(sensor, at)) for sensor, at in failed.items())
+    return _crowds_at(
+        scene, [at for at, value in zip(failed.values(), now, strict=True) if abs(value - at) < d]
+    )
+
+
+def _crowds_at(scene: ChannelState, places: list[int]) -> Spans:
+    histogram, (k, d, *_) = scene.finding.histogram, scene.query
+    if not (places and d):
+        return spans.of(())
+    is_held = (histogram.count > 0) | histogram.more
+    pieces = histogram.low[is_held], histogram.high[is_held], histogram.count[is_held]
+    return _failed_crowds(*pieces, np.array(places), k, d)
+
+
+def _failed_crowds(lows: Ints, highs: Ints, counts: Ints, places: Ints, k: int, d: int) -> Spans:
+    """Those of over k readings, among these rising pieces. The failed members lie at the `places`."""
+    stops = np.append(np.flatnonzero(lows[1:] - highs[:-1] >= d) + 1, len(lows))[: len(lows)]
+    firsts = np.append(0, stops)[:-1]
+    sizes = np.add.reduceat(counts, firsts)
+    is_small = (sizes > k) & (sizes <= len(places) + _MOST_PEERS * (k + 1))
+    firsts, lasts = firsts[is_small], stops[is_small] - 1
+    if not len(firsts):
+        return np.zeros((0, 2), np.int64)
+    near = np.vstack([spans.between(places - _REACH * d, places + _REACH * d), [FAR, FAR]])
+    is_near = near[np.searchsorted(near[:, 1], lows[lasts]), 0] <= highs[firsts]
+    has_one = spans.touches(spans.between(places - d // 2, places + d // 2), lows[firsts], highs[lasts])
+    return np.column_stack([lows[firsts[is_near & has_one]], highs[lasts[is_near & has_one]]])
 
 
 def _is_unnamed(histogram: ChannelHistogram) -> Mask:

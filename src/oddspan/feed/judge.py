@@ -7,7 +7,7 @@ import numpy as np
 from msgspec import structs
 from numpy.typing import NDArray
 
-from oddspan.detect.crowds import HiddenReadings, WholeSpan, hidden_among
+from oddspan.detect.crowds import MOST_FAILED, HiddenReadings, WholeSpan, hidden_among
 from oddspan.detect.distances import distance_table
 from oddspan.detect.exact import StepOutlier, StepVerdict, ranked
 from oddspan.detect.limits import StepBreach, breach_of, excess_of
@@ -59,7 +59,7 @@ class CentralJudge:
         ]
         kept = np.full(site.sensors, watched is None)
         kept[[sensor for sensor in watched or () if sensor < site.sensors]] = True
-        hidden = [] if watched is None else self._hidden(steps, [*watched, *self._apart])
+        hidden = [] if watched is None else self._hidden(steps, watched)
         kept[[sensor for each in hidden for sensor in each.around]] = True
         kept[[entry.sensor for verdict in verdicts for entry in (*verdict.threshold, *verdict.top)]] = False
         kept[unlisted := [sensor for each in hidden for sensor in each.sensors]] = True
@@ -93,12 +93,15 @@ class CentralJudge:
         decision = Decision(0, status, PEAKS, 0, count, unreached, [], verdicts, values=values)
         return structs.replace(decision, revision=self._site.revision, rivals=ranges_of(covered))
 
-    def _hidden(self, steps: Floats, failed: list[int]) -> list[HiddenReadings]:
-        found = []
+    def _hidden(self, steps: Floats, watched: Sequence[int]) -> list[HiddenReadings]:
+        """It has none in a flood, as alarms then leave nobody out."""
+        found, (is_apart, is_failed) = [], np.zeros((2, len(steps)), bool)
+        is_apart[self._apart] = True
+        is_failed[[*self._apart, *(sensor for sensor in watched if sensor < len(steps))]] = True
         for channel, members in zip(self._site.channels, self._members, strict=True):
-            if failed and (d := channel.threshold_steps):
-                own = members[~np.isnan(steps[members])]
-                found.append(hidden_among(own, steps[own].astype(np.int64), failed, channel.k, d))
+            own, d = members[~np.isnan(steps[members])], channel.threshold_steps
+            if d and is_failed[own].any() and is_apart[own].sum() <= MOST_FAILED * len(own):
+                found.append(hidden_among(own, steps[own].astype(np.int64), is_failed[own], channel.k, d))
         return found
 
     def _breaches(

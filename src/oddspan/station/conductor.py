@@ -439,9 +439,8 @@ class Conductor:
         elif evaluation:
             unfinished = "the round ended with readings still in doubt"
             wanted = self.watcher.saved(evaluation.beyond.breaches) if self.watcher else []
-            hidden = [
-                hidden_in(each, self.watcher.failed if self.watcher else ()) for each in evaluation.scenes
-            ]
+            failed = self.watcher.failed if self.watcher else [{}] * len(self._channels)
+            hidden = [*map(hidden_in, evaluation.scenes, failed)]
             decision = evaluation.decision(this.number, slot, unfinished, self._capacity_uc, wanted, hidden)
             if self._strategy is CLASSIC:  # It watches nobody, so no alarm may wait for a value.
                 decision = structs.replace(decision, values=b"")
@@ -450,7 +449,7 @@ class Conductor:
                 overdue = (
                     not (self._lockstep or passed) and self._now >= start + REFUSAL_CALL * self._round_slots
                 )
-                scenes = [*map(thinned, evaluation.scenes, (each.sensors for each in hidden))]
+                scenes = [*map(thinned, evaluation.scenes, failed)]
                 self._planner.observe(scenes, self._slow(evaluation), overdue)
                 if self.watcher:
                     self.watcher.review(decision, evaluation.scenes, self._planner.plan)

@@ -85,16 +85,14 @@ class Watcher:
         return [s for s in self._in_use(due) if not any(start <= s < stop for start, stop in absent)]
 
     @property
-    def failed(self) -> dict[int, int]:
-        """As in `Wanted`."""
-        return dict(self.told.failed if self.told else self._failed)
+    def failed(self) -> list[dict[int, int]]:
+        """By lane, as in `Wanted`."""
+        failed = dict(self.told.failed if self.told else self._failed)
+        return [{s: failed[s] for s in own} for own in self._by_lane(self._in_use(failed))]
 
     def naming(self, scenes: Sequence[ChannelState]) -> Query:
-        """Asks for the names near failed members that these scenes lack."""
-        failed = self.failed
-        by_lane = zip(scenes, self._by_lane(self._in_use(failed)), strict=True)
-        lanes = (naming_lane(scene, {s: failed[s] for s in own}) if own else Lane() for scene, own in by_lane)
-        return Query(tuple(lanes))
+        """Asks for the names in failed crowds that these scenes lack."""
+        return Query(tuple(map(naming_lane, scenes, self.failed)))
 
     def query_for(self, sensors: list[int], naming: Query) -> Query:
         watches = (tuple((each, 0) for each in own) for own in self._by_lane(sensors))
