@@ -241,7 +241,11 @@ def test_a_mended_sensor_is_back_though_its_sound_readings_came_after_its_rise(t
         assert resettable(cluster)["S4"]["back"] == "back"
 
 
-def test_a_mended_sensor_is_back_though_its_failure_came_late_and_after_a_revision(tmp_path):
+@pytest.mark.parametrize(
+    ("edit", "said"),
+    [({"toml": {"top = 5": "top = 7"}}, "back"), ({"sensors": with_cells("zero", S4="1")}, "unknown")],
+)
+def test_a_mended_sensor_is_back_though_its_failure_came_late_and_after_a_revision(tmp_path, edit, said):
     site = random_site(tmp_path / "site", sensors=40, channels={"strain": {"k": 3, "threshold": D, "top": 5}})
     steps = np.full((40, 40), 600.0)
     steps[5:12, 4] += 10 * D
@@ -250,12 +254,12 @@ def test_a_mended_sensor_is_back_though_its_failure_came_late_and_after_a_revisi
     with served(site, tmp_path) as cluster:
         for number in range(40):
             if number == 15:
-                cluster.edit(toml={"top = 5": "top = 7"})
+                cluster.edit(**edit)
             own = decide(site, number, unreached=[(0, 40)]) if 5 <= number < 12 else made[number]
             cluster.save(replace(own, revision=cluster.site.revision))
             for late in made[5:12] if number == 17 else ():
                 cluster.save_late(replace(late, time_ms=int(1000 * START.timestamp()) + 30_000 * late.round))
-        assert resettable(cluster)["S4"]["back"] == "back"
+        assert resettable(cluster)["S4"]["back"] == said
 
 
 def test_alarms_of_a_release_that_kept_no_moves_are_never_called_back_without_a_baseline(
