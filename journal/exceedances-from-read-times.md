@@ -56,3 +56,4 @@ Both independent computations gained the rule, and 160 seeded logs and 80 with h
 | The same: exporting all, which are now many | 0.9 s | 1.9 s |
 
 The differences in filing are within the machine's noise.
+The export's was too. In three turns each, on a folder with its file, it took 0.85 to 1.04 s before and 0.72 to 1.18 s after, though it writes 252 exceedances instead of 2. Nine tenths of that are the command's start.

@@ -8,7 +8,7 @@
 
 **Fix.** The two values are compared across revisions. It is a leap if both the raw and the zeroed value have leapt, as a recalibration moves only the one, and a new gauge only the other.
 
-**The same mistake elsewhere.** A late verdict under an earlier revision was passed over whole, so an alarm that it raised had no values from its rise, and stayed `unknown` or `not back`. It now counts for the sensors that both revisions read alike.
+**The same mistake elsewhere.** A late verdict under an earlier revision was passed over whole, so an alarm that it raised had no values from its rise, and stayed `unknown` or `not back`. It now counts for the sensors whose channel, unit and slope are the same under both.
 
 **Cost.** None was measured.
 

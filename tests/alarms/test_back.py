@@ -221,6 +221,16 @@ def test_a_mended_sensor_that_has_just_failed_anew_with_others_is_not_back(tmp_p
     assert fed_backs(tmp_path, steps) == ["not back"]
 
 
+@known_issue("nine witnesses stand for a channel, and which they are depends on its roster")
+def test_a_mended_sensor_is_back_though_five_witnesses_of_forty_sensors_have_stepped(tmp_path):
+    steps = np.full((45, 40), 600.0)
+    steps[10:15, 0] += 12 * D
+    steps[20:, [2, 6, 11, 15, 20]] += 0.7 * D
+    said = fed_backs(tmp_path, steps)
+    with symptom():
+        assert said == ["back"]
+
+
 def test_heat_that_undoes_the_fall_of_most_of_a_channel_brings_no_sensor_back(tmp_path):
     steps = np.full((110, 40), 600.0) + np.clip(np.arange(110) - 30, 0, 3 * D)[:, None]
     steps[5:, 0] -= 3 * D

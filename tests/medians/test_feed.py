@@ -1,6 +1,7 @@
 """A feed's medians, from records that come in any order and through restarts."""
 
 import random
+import re
 import sqlite3
 import time
 from contextlib import closing
@@ -11,6 +12,7 @@ import numpy as np
 import pytest
 
 from harness.feeds import FEED, Bench, Fed, Logger, append, wired_site
+from harness.known import known_issue, symptom
 from harness.medians import FOUR_HOURS_S, Truth, rows_in, standing, weather
 from harness.processes import until
 from harness.sites import edit_site, with_cells
@@ -329,6 +331,22 @@ def test_a_gauge_without_its_thermometer_has_a_gap_only_if_its_first_readings_ar
     bench.log(12, 30)
     deliver(bench, archive := [])
     assert served(archive, bench.first) == (true_medians(bench, range(24)) if keeps_file else ["NO_ROOM"] * 8)
+
+
+@known_issue("a round of which any record is read again counts as known")
+def test_a_gauge_without_its_thermometer_has_a_gap_if_only_its_own_first_readings_are_lost(bench, tmp_path):
+    warm = edit_site(bench.history.site.folder, tmp_path / "warm", sensors=with_cells("per_kelvin", H1=2))
+    bench.revise(load_site(warm, live=True))
+    bench.log(0, 12)
+    others = re.sub(r"(?m)^([^,]+),[^,]+", r"\1,", bench.logger.lines(range(12)))
+    bench.path.write_text(bench.logger.header + others)
+    bench.lose_folder()
+    bench.log(12, 30)
+    deliver(bench, archive := [])
+    first, *rest = served(archive, bench.first)
+    assert rest == true_medians(bench, range(24))[1:]
+    with symptom():
+        assert first == "NO_ROOM"
 
 
 def test_a_lost_revision_s_rows_stay_if_it_only_spelt_the_unit_otherwise_or_they_had_no_reading(tmp_path):

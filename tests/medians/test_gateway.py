@@ -8,6 +8,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from harness.known import cases, known_issue, symptom
 from harness.medians import FOUR_HOURS_S, Truth, rows_in, standing, weather
 from harness.processes import until
 from harness.sites import random_site
@@ -214,7 +215,13 @@ def test_readings_that_waited_in_memory_at_a_restart_cost_their_blocks(rig, monk
     assert sorted(row.block for row in rows if row.gap) == sorted(8 * sorted(rig.truth.rounds)[:2])
 
 
-def test_a_power_cut_that_takes_the_files_last_rounds_costs_only_their_block(rig):
+@pytest.mark.parametrize(
+    "stations",
+    cases(
+        ["stay up", "restart"], known_issue("only a station's memory has the last answered round"), "restart"
+    ),
+)
+def test_a_power_cut_that_takes_the_files_last_rounds_costs_only_their_block(rig, stations):
     """The first block ends with round 53, and the second with round 173."""
     path = rig.folder / "data" / "gateway_0" / FILE
     rig.play(range(45))
@@ -223,6 +230,7 @@ def test_a_power_cut_that_takes_the_files_last_rounds_costs_only_their_block(rig
     rig.play(range(45, 50))
     rig.restart()
     path.write_bytes(synced)
+    rig.intake = rig.intake if stations == "stay up" else MedianIntake()
     rig.play(range(60, 180))
 
     def two_blocks():
@@ -232,7 +240,9 @@ def test_a_power_cut_that_takes_the_files_last_rounds_costs_only_their_block(rig
         return len(rows) == 16 and rows
 
     first = min(rig.truth.rounds)
-    assert [row.block for row in until(two_blocks) if row.gap] == 8 * [first]
+    rows = until(two_blocks)
+    with symptom():
+        assert [row.block for row in rows if row.gap] == 8 * [first]
 
 
 def test_the_example_gateway_delivers_the_block_in_which_it_was_stopped(processes, cluster):  # noqa: F811
