@@ -10,4 +10,7 @@
 
 **Cost.** A slow namesake gets one more record judged before both are held. So does one that loses two uplinks in a row. A pause must also last 2.5 rounds, or two namesakes that each send in pairs would pass for one device. Those whose pairs are further apart still do.
 
+**Open.** A namesake that sends more often has each uplink judged that follows its own last one (`test_a_namesake_that_sends_twice_as_often_has_no_record_judged`).
+Holding it until the other has paused would also hold a stand-in for weeks, after one uplink from a device on the repair bench.
+
 **Test.** `test_a_device_that_comes_back_after_its_stand_in_is_read_at_once` and `test_a_stand_in_that_serves_a_second_time_is_read_at_once`.

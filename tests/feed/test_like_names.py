@@ -7,6 +7,7 @@ import shutil
 import pytest
 
 from harness.feeds import append, readings, wired_site
+from harness.known import known_issue, symptom
 from harness.made_servers import chirpstack, things_stack
 from harness.slices import small_slices
 from oddspan.feed.held import by_cause
@@ -250,3 +251,16 @@ def test_two_namesakes_that_each_send_in_pairs_are_held(begin):
             bench.hear((eui, json.dumps(uplink("chirpstack", eui, logger.stamp(record + offset), 600))))
     bench.run(60)
     assert sum(each.lines for each in by_cause(bench.spool).values()) >= 10
+
+
+@known_issue("a record is held only if the other device has sent since this one's last")
+def test_a_namesake_that_sends_twice_as_often_has_no_record_judged(begin):
+    bench, logger = begin(at=14, more=UPLINKS.format("chirpstack"), connects=False)
+    for record in range(14):
+        for eui, at in [("00ff", record)] + [("00aa", record + 0.2)] * (record % 2 == 0):
+            value = 700 + record if eui == "00ff" else 600
+            bench.hear((eui, json.dumps(uplink("chirpstack", eui, logger.stamp(at), value))))
+    found = by_sensor(bench)["H1"]
+    assert "both send as H1" in bench.warning
+    with symptom():
+        assert max(found) < 704
