@@ -143,10 +143,10 @@ class Moves(Struct, omit_defaults=True):
             if latest.revision < self.revision:
                 return
             then, site = site, under(latest, self.revision)  # Of a late verdict, what still means the same.
-            steps = steps_under(values, site, site)
-            is_alike = np.isfinite(steps) & (then.lanes_of(values[SENSOR]) == site.lanes_of(values[SENSOR]))
+            present = steps_under(values, site, site)
+            is_alike = np.isfinite(present) & (then.lanes_of(values[SENSOR]) == site.lanes_of(values[SENSOR]))
             values, is_calm = values[:, is_alike], None if is_calm is None else is_calm[is_alike]
-            values[VALUE] = steps[is_alike]
+            values[VALUE] = present[is_alike]
             rises = [each for each in rises if each.alarm.sensor in values[SENSOR]]
         if self.traces.keys() - alarmed.keys():
             self.traces = {sensor: own for sensor, own in self.traces.items() if sensor in alarmed}
