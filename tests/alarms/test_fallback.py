@@ -402,3 +402,15 @@ def test_a_sound_gauge_does_not_page_though_it_passes_over_its_late_twins_last_r
         assert not any(each.event.rise.reading for each in index.events(0, 9))
     changes = told(fallback_of(backend := FakeBackend(log), LogLength(0, 0)), backend)
     assert not any(each.reading for each in changes)
+
+
+@pytest.mark.parametrize("fed", [False, True])
+def test_verdicts_under_a_revision_that_it_has_yet_to_copy_page_once_it_has(tmp_path, caplog, fed):
+    log = Log(two_sided(tmp_path))
+    earlier, _ = log.history, log.edit(toml={"threshold = 50": "threshold = 51"})
+    (log.save_late if fed else log.save)(verdict(log.site, fed, 0, OVERLOAD))
+    fallback = fallback_of(backend := FakeBackend(log), LogLength(0, 0))
+    backend.known_history = lambda: earlier
+    assert not told(fallback, backend) and not caplog.records
+    del backend.known_history
+    assert [each.kind for each in told(fallback, backend)] == ["limit"]

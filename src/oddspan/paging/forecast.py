@@ -85,6 +85,8 @@ class Forecast:
         self._loan: _Loan | None = None
         self._unlent: set[bytes] = set()
         """The seals of the verdicts that were passed over, as a start forgets what was borrowed."""
+        self._unknown: set[int] = set()
+        """The revisions of those that were passed over as its log had not caught up."""
         self._late = 0
         """How many pending late verdicts it has taken."""
         self.is_whole = True
@@ -108,7 +110,8 @@ class Forecast:
 
     @property
     def is_outdated(self) -> bool:
-        return any(map(self._backend.borrowed, self._unlent))
+        known = range(len(self._backend.known_history().sites))
+        return any(map(self._backend.borrowed, self._unlent)) or not self._unknown.isdisjoint(known)
 
     async def take_pending(self) -> None:
         """For up to `SLICE_S`, in the order in which they were decided, so that ids stay the same."""
@@ -174,11 +177,18 @@ class Forecast:
 
     def _take_late(self, decision: Decision) -> None:
         verdict, history = self._opened(decision, logged := self._backend.known_history())
-        if verdict.status != "refused" or (verdict.in_turn and not verdict.withheld):
+        is_told = verdict.status != "refused" or (verdict.in_turn and not verdict.withheld)
+        if is_told and self._knows(verdict, history):
             self._doubt_latches(0, site := history.sites[verdict.revision])
             latest = (self._loan.history if self._loan else history).site
             events = self._panel.take_late(verdict, site, self._panel.alarms.get, latest=latest)
             self.raised += as_ahead(events, history, logged, self._backend, verdict)
+
+    def _knows(self, verdict: Decision, history: History) -> bool:
+        """Its revision. If not, it is outdated once it does."""
+        if not (is_known := verdict.revision < len(history.sites)):
+            self._unknown.add(verdict.revision)
+        return is_known
 
     def _opened(self, decision: Decision, logged: History) -> tuple[Decision, History]:
         """A withheld verdict counts, as it is true under the revision that the gateways go by."""
@@ -201,7 +211,8 @@ class Forecast:
             self._follow_loan(history, decision.revision, history is not logged)
         # Other stations have most likely judged these. A verdict is true even on an old disk.
         missed = decision.status == "refused" and decision.round < first
-        if missed or decision.reason == LACKS_REVISION or (is_pending and decision.reason == UNSEEN):
+        is_blind = decision.reason == LACKS_REVISION or (is_pending and decision.reason == UNSEEN)
+        if missed or is_blind or not self._knows(decision, history):
             self._panel.tracker.rounds = decision.round + 1
         else:
             site = history.sites[decision.revision]
