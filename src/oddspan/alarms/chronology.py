@@ -106,10 +106,12 @@ class Chronology(Struct, omit_defaults=True):
         offset = self.offsets.get(decision.clock)
         return offset is not None and self.newest is not None and decision.tick + offset <= self.newest
 
-    def has_met(self, late: Decision, site: Site) -> bool:
-        """Whether it has had any verdict on that one's instant."""
+    def may_lack_round(self, late: Decision, site: Site) -> bool:
+        """Whether a round from before its first may lie on that one's instant, of which it knows nothing."""
         instant = self.place(late, site, True)
-        return value_at(instant, self.spans) is not None or is_among(instant, self.forgotten)
+        if self.first is not None and (self.first == 0 or instant >= self.first):
+            return False
+        return value_at(instant, self.spans) is None and not is_among(instant, self.forgotten)
 
     def _rounds_until(self, decision: Decision, site: Site) -> int | None:
         """From the last round, if both have a time."""

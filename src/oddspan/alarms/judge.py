@@ -197,7 +197,7 @@ class AlarmJudge:
     def _recall_round(self, late: Decision, site: Site, log: ReadableLog) -> None:
         """What its round has read counts once, also if that came before an earlier release's checkpoint."""
         tracker = self._panel.tracker
-        if late.status == "refused" or late.fed or tracker.has_met(late, site):
+        if late.status == "refused" or late.fed or not tracker.may_lack_round(late, site):
             return
         if round := round_beside(log, late, self._memory.mark.rounds):
             then = self._history.sites[round.revision].side()

@@ -140,11 +140,11 @@ class Tracker(Struct, omit_defaults=True):
             step.raised[:] = [r._replace(late=late, time_ms=r.time_ms or at.time_ms) for r in step.raised]
         return step
 
-    def has_met(self, late: Decision, site: Site) -> bool:
-        """Whether it knows of a verdict on that one's instant. The checkpoints of 0.4.0 tell of none."""
+    def may_lack_round(self, late: Decision, site: Site) -> bool:
+        """On that one's instant. The checkpoints of 0.4.0 tell of no round."""
         if self.chronology.newest is None:
             self._begin(self.rounds - 1)
-        return self.chronology.has_met(late, site)
+        return self.chronology.may_lack_round(late, site)
 
     def now(self, alarm: StoredAlarm) -> StoredAlarm:
         """The alarm with what changes without an event: its values, and whether it can be reset."""
