@@ -3,6 +3,7 @@
 import random
 
 import pytest
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from harness.hangers import acknowledge_all, new_zeros, reset
@@ -10,6 +11,7 @@ from harness.sites import random_site
 from harness.web.fake import Log, decide, decide_exactly, save_findings, slight
 from harness.web.helpers import small_site
 from oddspan.alarms.events import Shelf
+from oddspan.alarms.findings import Started
 from oddspan.alarms.notes import Act, encode_note
 from oddspan.alarms.panel import Panel
 from oddspan.log.decision import LACKS_RECORDS, PEAKS, Decision, ranges
@@ -265,3 +267,33 @@ def test_a_second_failure_pages_after_a_shelf_has_run_out(tmp_path, alarm):
         if tick == 3:
             log.save_note(encode_note(Act(b"1", (alarm,), "", "", rounds=15)))
     assert rises(log, alarm.split("-")[0]) == [2, 27]
+
+
+@pytest.mark.parametrize("first_round", [0, 30], ids=["between two rounds", "before all"])
+def test_late_verdicts_on_rounds_that_were_passed_over_do_not_search_the_log(
+    tmp_path, monkeypatch, first_round
+):
+    log, searches = with_limits(tmp_path), []
+    monkeypatch.setattr("oddspan.alarms.judge.round_beside", lambda *given: searches.append(given))
+    for number, tick in enumerate((first_round, 40)):
+        log.save(replace(verdict(log.site, tick, 600).numbered(number), time_ms=30_000 * tick))
+    for tick in range(1, 20):
+        log.save_late(replace(verdict(log.site, tick, 900), time_ms=30_000 * tick))
+    assert (rises(log, "limit"), searches) == ([1], [])
+
+
+@pytest.mark.parametrize("alarm", ["outlier-0-2", "limit-2"])
+@pytest.mark.parametrize("order", [1, -1], ids=["forwards", "backwards"])
+@pytest.mark.parametrize("lives_first", [0, 1, 5])
+def test_damage_rises_once_after_a_restore_though_its_logger_is_late(tmp_path, alarm, order, lives_first):
+    log = with_limits(tmp_path, threshold=200)
+    for tick in range(45):
+        if tick == 30 + lives_first:
+            for late in range(5, 30)[::order]:
+                log.save_late(verdict(log.site, late, 900))
+        log.save(verdict(log.site, tick, 900, [(0, 1)] * (5 <= tick < 30)))
+        if tick == 3:
+            log.save_note(encode_note(Act(b"1", (alarm,), "", "")))
+        if tick == 15:
+            log.save_note(msgpack.encode(Started("a", None, True, (16, log.tip.notes))))
+    assert len(rises(log, alarm.split("-")[0])) == 2

@@ -129,6 +129,8 @@ class Course(Struct, omit_defaults=True):
     """Its instant, in whichever spell."""
     count: int = 0
     is_stale: bool = False
+    ended: int | None = None
+    """The instant of the listing after which a spell was made to end, though no reading was sound."""
 
     def at(self, instant: int) -> ListedReading | None:
         index = self._index(instant)
@@ -162,7 +164,12 @@ class Course(Struct, omit_defaults=True):
         quiet, later = self._quiet(index), self.listings[index : index + 1]
         if not quiet and not later:
             return self.append(own, rule)
-        own.quiet = min(quiet, sound(self.listings[index - 1].instant + 1, own.instant)) if index else LONG
+        if not index:
+            own.quiet = LONG
+        elif self.ended is not None and self.listings[index - 1].instant <= self.ended < own.instant:
+            own.quiet = quiet
+        else:
+            own.quiet = min(quiet, sound(self.listings[index - 1].instant + 1, own.instant))
         self._set_quiet(index, min(quiet, sound(own.instant + 1, later[0].instant if later else 2**62)))
         self.listings.insert(index, own)
         self.arrivals.append(own.instant)
@@ -223,7 +230,7 @@ class Course(Struct, omit_defaults=True):
     def end(self) -> None:
         """Its next listings are a new spell."""
         if self.marks:
-            self.quiet, self.count = LONG, 0
+            self.quiet, self.count, self.ended = LONG, 0, self.listings[-1].instant
 
     def has_ended(self, off: int) -> bool:
         """Whether the spell of its last mark has."""
