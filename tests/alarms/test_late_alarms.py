@@ -411,7 +411,7 @@ def test_members_that_fail_alike_hide_no_other_in_whatever_order_their_records_c
 
 
 def test_the_check_of_late_records_finds_a_member_that_a_failed_crowd_hides(tmp_path, monkeypatch):
-    monkeypatch.setattr("oddspan.alarms.peers._MOST_FAILED", 0)
+    monkeypatch.setattr("oddspan.alarms.peers.MOST_FAILED", 0)
     assert any("lacked peers" in each for each in LateAlarms(tmp_path, 9400011, crowded=True).breaches())
 
 
