@@ -38,6 +38,9 @@ class Endpoint:
     def dial(self, peer):
         self.dialling[peer] = 0.0
 
+    def heeds(self, station, log_id):
+        return True
+
     def is_up(self, peer):
         return peer in self.ends
 

@@ -230,7 +230,7 @@ class FakeBackend:
         self.frozen = self.warning = self.wanted = None
         self.rounds_read, self.doubted, self.stalls = 0, 0, {}
         self.recounted, self.replaced, self.starts = 0, False, 0
-        self.lent, self.revocations = {}, Revocations()
+        self.lent, self._revocations = {}, Revocations()
 
     @property
     def site(self):
@@ -363,6 +363,14 @@ class FakeBackend:
 
     def kept_at_loss(self):
         return self.log.last_loss, self.log.kept
+
+    @property
+    def revocations(self):
+        """Unless it is cut off, the other station has just answered."""
+        asked_s = self._revocations.wall_s()
+        if not self.frozen:
+            self._revocations.answered_s["other"] = asked_s
+        return self._revocations
 
     def is_proposed(self, note_id):
         return False

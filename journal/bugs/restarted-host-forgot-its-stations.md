@@ -9,6 +9,9 @@
 **Fix.** The memory moved to `Contacts`, which every process has. One without a log keeps the list from before an edit until it has dropped every former station, so a restart repeats that edit.
 At first it kept both lists in one. It then could not tell which stations stay, and went on dialling one that had become a copy.
 
-**Cost.** A feed or gateway whose folder is moved to another cluster also dials its old stations, until the new ones have all been connected for 30 s.
+A model testing that on real processes restarted a host on the file of a new log, while the former stations ran on. The host began afresh for each log in turn, and neither got a round.
+A process now forgets its former stations as soon as the listed ones show another log than they do.
+
+**Cost.** A process whose folder is moved to another cluster with the same keys also dials its old stations, until it has heard both.
 
 **Tests.** `test_a_gateway_that_restarts_on_a_file_of_strangers_still_dials_the_stations_that_it_knew`, and `test_a_restart_changes_nothing_in_which_stations_a_host_keeps`.

@@ -23,6 +23,7 @@ The lease lasts an hour, and a day for the alarms, the site, the status and the 
 | **An hour, and a day for the alarms** | Chosen. Neither time was tuned |
 
 A look at the dashboard showed two gaps in the first try. It shows no alarm without the layout, and after the day it offered no way to enter the cluster's token. That 503 now asks for a token too.
+A model testing it on real processes found a third: a station that woke from a suspension renewed the lease by its outdated status. A check is now dated by the question that it answers.
 
 **Cost.** If two of three stations are away for over an hour, users get only the alarms, and after a day nothing. The same holds at a copy whose site is lost. The cluster's own token works
 throughout, and pages go out as before. One of only two stations needs nobody, so a machine that was replaced in such a cluster must stay off.

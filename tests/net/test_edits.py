@@ -71,10 +71,35 @@ def test_a_restart_changes_nothing_in_which_stations_a_host_keeps(
     assert contacts.cluster.station_names == [*kept]
 
 
+@pytest.mark.parametrize("order", ["ad", "da"])
+@pytest.mark.parametrize(("shown", "kept"), [("new", "de"), ("old", "abde"), ("", "abde")])
+def test_a_host_forgets_its_former_stations_once_the_listed_ones_show_another_log(
+    tmp_path, order, shown, kept
+):
+    asyncio.run(Contacts(structs.replace(file("ab"), file="cluster.toml"), tmp_path)._remember())
+    contacts = Contacts(file("de"), tmp_path)
+    for name in order:
+        contacts.forsakes_former(name, {"a": "old", "d": shown}[name])
+    assert contacts.cluster.station_names == Contacts(file("de"), tmp_path).cluster.station_names == [*kept]
+
+
 def test_a_former_station_is_not_dialled_where_its_successor_answers():
     contacts = Contacts(file("abc"))
     contacts.take(structs.replace(file("ab"), stations=(*file("ab").stations, station("d", "c"))), "abd", 0)
     assert contacts.cluster.station_names == [*"abd"]
+
+
+@pytest.mark.parametrize(("members", "kept"), [("abc", "abcd"), ("acd", "acd")])
+def test_a_station_on_an_empty_folder_learns_from_another_of_a_member_that_its_file_lacks(
+    tmp_path, members, kept
+):
+    knowing = MemberContacts(file("abc"), tmp_path / "a", "abc".__contains__, lambda listed: None)
+    assert not knowing.told
+    knowing.take(file("acd"), "", time.monotonic())
+    empty = MemberContacts(file("acd"), tmp_path / "c", members.__contains__, lambda listed: None)
+    empty.hear(knowing.told)
+    assert empty.take(file("acd"), "a", time.monotonic()) == (kept != "acd")
+    assert [(each.name, each.address) for each in empty.cluster.stations] == [(n, f"{n}:7400") for n in kept]
 
 
 def test_a_gateway_hangs_up_on_a_copy_but_a_station_does_not():

@@ -15,11 +15,12 @@ from oddspan.web.tokens import FILE, TokenLease
 NOW_S = 1_800_000_000
 
 
-def lease_after_a_start(folder, stations, told_by="", is_proposed=False, now_s=NOW_S):
-    """Of station a, which follows no pair."""
+def lease_after_a_start(folder, stations, told_by="", is_proposed=False, now_s=NOW_S, saving=False):
+    """Of station a, which has asked the others at `NOW_S`."""
+    told = dict.fromkeys(told_by, NOW_S)
     backend = SimpleNamespace(
-        status=lambda: SimpleNamespace(name="a", stations=tuple(stations), saving=False),
-        revocations=Revocations(1, told_by={*told_by}),
+        status=lambda: SimpleNamespace(name="a", stations=tuple(stations), saving=saving),
+        revocations=Revocations(1, answered_s=told, told_s=told),
         is_proposed=lambda note_id: is_proposed,
     )
     users = SimpleNamespace(last_known=lambda: asyncio.sleep(0, Accounts()))
@@ -82,4 +83,16 @@ def test_a_station_that_does_not_know_its_users_vouches_for_no_token(changes, to
     a._send, b._send = lambda _, sample: b.receive("a", sample), lambda _, sample: a.receive("b", sample)
     b.revocations.changes = changes
     a.ask("b")
-    assert a.revocations.told_by == told_by
+    assert a.revocations.told_s.keys() == told_by and a.revocations.answered_s.keys() == {"b"}
+
+
+def test_neither_a_status_nor_an_answer_from_before_a_suspension_renews_the_lease(tmp_path):
+    later_s = NOW_S + 3 * 86_400
+    assert not lease_after_a_start(tmp_path, "abc", "bc", now_s=later_s, saving=True).covers("/api/alarms")
+    a, b, answers = PeerClocks("b"), PeerClocks("a"), []
+    a._send, b._send = lambda _, sample: b.receive("a", sample), lambda _, sample: answers.append(sample)
+    a.revocations.wall_s, b.revocations.changes = lambda: NOW_S, 1
+    a.ask("b")
+    a.revocations.wall_s = lambda: later_s
+    a.receive("b", *answers)
+    assert a.revocations.told_s == {"b": NOW_S}

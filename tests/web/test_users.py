@@ -332,7 +332,7 @@ def test_a_cut_off_station_s_dashboard_shows_the_alarms_for_a_day_and_then_asks_
     cluster, visit, monkeypatch
 ):
     token, url = add(cluster, "Engineer", "viewer"), cluster.urls[1]
-    assert ask(url, "rounds", token).is_success
+    eventually(lambda: ask(url, "alarms", token).json().get("alarms"))
     cluster.backends[1].frozen = cluster.tip
     cluster.stop(0)
     monkeypatch.setattr(service, "CATCH_UP_S", 0.1)
@@ -342,6 +342,7 @@ def test_a_cut_off_station_s_dashboard_shows_the_alarms_for_a_day_and_then_asks_
     page.keyboard.press("Enter")
     expect(alarms(page, "new")).to_contain_text("S3")
     set_clock(monkeypatch, service.wall_s() + 86_400)
+    expect(page.locator("#caller")).to_contain_text("Sign in")
     page.fill("#token", TOKEN)
     page.keyboard.press("Enter")
     expect(page.locator("#caller")).to_have_text("Sign out")

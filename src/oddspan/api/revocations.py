@@ -1,5 +1,7 @@
 """What stations tell each other of ended tokens beside the log, which a failed disk cannot take."""
 
+import time
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Final
 
@@ -21,8 +23,11 @@ class Revocations:
     own: tuple[TokenMark, ...] = ()
     """The tokens that have ended in this station's list of users, which has had so many `changes`."""
     heard: set[TokenMark] = field(default_factory=set)
-    told_by: set[str] = field(default_factory=set)
-    """The stations that have lately said which tokens have ended."""
+    wall_s: Callable[[], float] = time.time
+    answered_s: dict[str, float] = field(default_factory=dict)
+    """By station, when the last question that it has answered was asked. The answer may be of any age."""
+    told_s: dict[str, float] = field(default_factory=dict)
+    """The same for an answer that says which tokens have ended."""
 
     def news_for(self, changes: int | None) -> tuple[TokenMark, ...]:
         """For a station whose list has had so many."""

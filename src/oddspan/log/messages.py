@@ -176,6 +176,8 @@ class ClockSample(Struct, frozen=True, array_like=True, tag="clock"):
     """How many changes of users the sender knows. An answer has that only if its `ended` is complete."""
     ended: tuple[TokenMark, ...] = ()
     """From a station that knows more, the tokens that have ended. No disk can hold this message up."""
+    contacts: tuple[tuple[str, str, str], ...] = ()
+    """In a request, while the asker's file lacks one: the name, address and URL of each station, in order."""
 
 
 Message = Heartbeat | Fetch | Chunk | RepairRequest | RepairReply

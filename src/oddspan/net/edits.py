@@ -7,7 +7,7 @@ to a *former* one, which the file has ceased to list, for as long as the log may
 import asyncio
 import logging
 import time
-from collections.abc import AsyncIterator, Callable, Collection
+from collections.abc import AsyncIterator, Callable, Collection, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import Final
@@ -40,6 +40,7 @@ class Contacts:
         """The stations before the last edit."""
         self._needed_s: dict[str, float] = {}
         self._folder = folder
+        self._logs: dict[str, str] = {}
         if folder:
             with suppress(OSError, msgspec.DecodeError, UnicodeDecodeError):
                 known = msgspec.json.decode((folder / ADDRESSES).read_bytes(), type=tuple[Station, ...])
@@ -92,6 +93,27 @@ class Contacts:
         self.cluster = structs.replace(listed, stations=(*stations,), copies=(*copies,))
         return before != (self.listed, self.cluster)
 
+    def forsakes_former(self, station: str, log_id: str) -> bool:
+        """Call this with the log that a station shows. Former ones are of no use to another log.
+
+        Returns whether it has dropped them, which it does at once, as the process may now start afresh.
+        """
+        if self.cluster == self.listed or not log_id:
+            return False
+        self._logs[station], listed = log_id, self.listed.station_names
+        own, former = (
+            {each for name, each in self._logs.items() if (name in listed) == is_own}
+            for is_own in (True, False)
+        )
+        if not (own and former and own.isdisjoint(former)):
+            return False
+        log.warning("the stations of %s keep another log than the former ones", self.listed.file)
+        self.cluster, self._logs = self.listed, {}
+        if self._folder:
+            with suppress(OSError):
+                _write(self._folder, self.listed.stations)
+        return True
+
     def _needs(self, former: str, up: Collection[str]) -> bool:
         """Not if two stations that stay could remove it, or if a whole other set has taken over."""
         listed = self.listed.station_names
@@ -126,7 +148,25 @@ class MemberContacts(Contacts):
         objection: Callable[[Collection[str]], str | None],
     ) -> None:
         self._is_member, self._objection = is_member, objection
+        self._heard: Sequence[tuple[str, str, str]] = ()
         super().__init__(cluster, folder)
+
+    @property
+    def told(self) -> tuple[tuple[str, str, str], ...]:
+        """For the other stations. One on an empty folder has no other way to a member that its file lacks."""
+        stations = () if self.cluster == self.listed else self.cluster.stations
+        return tuple((each.name, each.address, each.public_url) for each in stations)
+
+    def hear(self, told: Sequence[tuple[str, str, str]]) -> None:
+        self._heard = told or self._heard
+
+    def take(self, listed: Cluster, up: Collection[str], now_s: float) -> bool:
+        before, heard, self._heard = self.cluster, self._heard, ()
+        own = {each.name: each for each in before.stations}
+        if any(name not in own and self._is_member(name) for name, _, _ in heard):
+            theirs = [own.pop(name, Station(name, address, url=url)) for name, address, url in heard]
+            self.cluster = structs.replace(before, stations=(*theirs, *own.values()))
+        return super().take(listed, up, now_s) or self.cluster != before
 
     @property
     def _is_worth_keeping(self) -> bool:

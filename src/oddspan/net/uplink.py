@@ -74,7 +74,7 @@ class Uplink:
     async def _run(self) -> None:
         handler = Handler(
             self._handler.message_type,
-            lambda station, reply: _soon(self._caller, self._deliver, station, reply),
+            self._pass_on,
             self._handler.up,
             lambda station: _soon(self._caller, self._handler.down, station),
         )
@@ -96,6 +96,10 @@ class Uplink:
                     _soon(self._caller, self._fail, UserError(f"{self._name} {_TAKEN}"))
                     break
         await self._endpoint.close()
+
+    def _pass_on(self, station: str, reply: StationToGateway) -> None:
+        if self._endpoint.heeds(station, reply.log):
+            _soon(self._caller, self._deliver, station, reply)
 
     def _deliver(self, station: str, reply: StationToGateway) -> None:
         try:

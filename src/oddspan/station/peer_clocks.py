@@ -1,10 +1,12 @@
 """The other stations' wall clocks, asked for every second, so that one wrong clock never dates an action.
 
-The rounds show a wrong clock too, but only while rounds are made. The same messages carry revocations.
+The rounds show a wrong clock too, but only while rounds are made. The same messages carry revocations,
+and the addresses of former stations.
 """
 
 import asyncio
 import time
+from collections import deque
 from collections.abc import Callable, Sequence
 from statistics import median_low
 from typing import Final
@@ -25,8 +27,11 @@ class PeerClocks:
         self.shown_error_s: Callable[[], float] = lambda: 0
         """How far ahead the rounds show this clock to be. Each station corrects its own by that."""
         self.revocations = Revocations()
+        self.contacts: tuple[tuple[str, str, str], ...] = ()
         self._send: Callable[[str, ClockSample], object] = lambda peer, sample: None
         self._answers: dict[str, tuple[float, float]] = {}
+        self._asked: deque[tuple[float, float]] = deque(maxlen=256)
+        """When it has lately asked, by both clocks. The monotonic one stands still in a suspension."""
 
     async def run(self, endpoint: Endpoint) -> None:
         self._send = endpoint.send
@@ -36,7 +41,8 @@ class PeerClocks:
             await asyncio.sleep(ASK_S)
 
     def ask(self, peer: str) -> None:
-        self._send(peer, ClockSample(time.monotonic(), users=self.revocations.changes or 0))
+        self._asked.append((asked_s := time.monotonic(), self.revocations.wall_s()))
+        self._send(peer, ClockSample(asked_s, users=self.revocations.changes or 0, contacts=self.contacts))
 
     def receive(self, peer: str, sample: ClockSample) -> None:
         self.revocations.heard.update(sample.ended)
@@ -45,8 +51,10 @@ class PeerClocks:
             ended = self.revocations.news_for(sample.users)
             self._send(peer, ClockSample(sample.asked_s, time.time() - self.shown_error_s(), users, ended))
             return
-        if sample.users is not None:
-            self.revocations.told_by.add(peer)
+        if (asked_s := dict(self._asked).get(sample.asked_s)) is not None:
+            self.revocations.answered_s[peer] = asked_s
+            if sample.users is not None:
+                self.revocations.told_s[peer] = asked_s
         if peer in self._peers and time.monotonic() - sample.asked_s < ASK_S:
             self._answers[peer] = sample.asked_s, sample.wall_s
 

@@ -88,6 +88,7 @@ async def _serve(cluster: Cluster, name: str, folder: Path, listen: Address | No
         if listed.needs_token:
             exposed.set()
         pair.replica_node.set_stations(listed.station_names, listed.copy_names)
+        clocks.contacts = contacts.told
         others[:] = [each for each in known.station_names if each != name]
         urls.clear()
         urls.update({each.name: each.public_url for each in known.keepers})
@@ -98,6 +99,7 @@ async def _serve(cluster: Cluster, name: str, folder: Path, listen: Address | No
     def from_station(peer: str, message: object) -> None:
         if isinstance(message, ClockSample):
             clocks.receive(peer, message)
+            contacts.hear(message.contacts)
             pair.window.hear(endpoint, peer, message)
         elif isinstance(message, Borrowing | Lending):
             deposit_exchange.receive(peer, message)

@@ -2,6 +2,7 @@
 
 Two members hold each saved revocation. So a station has *checked* the tokens whenever it follows a pair that
 saves, or all members but one, itself included, have told which tokens have ended. One of two needs nobody.
+A check is dated by its question, as a status or an answer may be from before a pause.
 """
 
 import asyncio
@@ -11,7 +12,7 @@ from pathlib import Path
 from typing import Final
 
 from oddspan.api.backend import Backend, Unavailable
-from oddspan.api.users import TELL_S, Users
+from oddspan.api.users import TELL_S, Accounts, Users
 from oddspan.runtime.files import write_whole
 from oddspan.runtime.process import together
 
@@ -38,7 +39,8 @@ class LeaseEnded(Unavailable):
 class TokenLease:
     def __init__(self, backend: Backend, users: Users, folder: Path, wall_s: Callable[[], float]) -> None:
         self._backend, self._users, self._path, self._wall_s = backend, users, folder / FILE, wall_s
-        self._checked_s = 0.0
+        self._checked_s, self._next_id = 0.0, Accounts().next_id
+        backend.revocations.wall_s = wall_s
 
     def require(self, path: str) -> None:
         """Raises LeaseEnded unless a user's token still counts for this path."""
@@ -46,8 +48,8 @@ class TokenLease:
             raise LeaseEnded(_ENDED)
 
     def covers(self, path: str) -> bool:
-        if self._age_s > WRITE_S and self._backend.status().saving:
-            self._checked_s = self._wall_s()
+        if self._age_s > WRITE_S:
+            self._check()
         return self._age_s < (ALARMS_LEASE_S if path in ALARM_PATHS else LEASE_S)
 
     @property
@@ -55,18 +57,22 @@ class TokenLease:
         """A clock that is set back gains no time for good."""
         return abs(self._wall_s() - self._checked_s)
 
+    def _check(self) -> None:
+        now_s, status, news = self._wall_s(), self._backend.status(), self._backend.revocations
+        found = [*news.answered_s.values()] if status.saving else []
+        if status.stations and not self._backend.is_proposed(self._next_id):
+            told = [now_s if name == status.name else news.told_s.get(name) for name in status.stations]
+            known = sorted(filter(None, told), reverse=True)
+            found += known[len(told) - 2 : len(told) - 1]
+        self._checked_s = min([self._checked_s, *found], key=lambda each: abs(now_s - each))
+
     async def run(self) -> None:
         await together(self._renew(), self._remember())
 
     async def _renew(self) -> None:
         while True:
-            next_id = (await self._users.last_known()).next_id
-            status, told = self._backend.status(), self._backend.revocations.told_by
-            silent = {*status.stations} - {status.name, *told}
-            has_heard = bool(status.stations) and len(silent) <= 1 and not self._backend.is_proposed(next_id)
-            told.clear()
-            if status.saving or has_heard:
-                self._checked_s = self._wall_s()
+            self._next_id = (await self._users.last_known()).next_id
+            self._check()
             await asyncio.sleep(TELL_S)
 
     async def _remember(self) -> None:

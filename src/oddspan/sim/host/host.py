@@ -104,9 +104,13 @@ class Host(ABC):
         finally:
             await self._endpoint.close()
 
+    def _from_station(self, station: str, reply: StationToHost) -> None:
+        if self._endpoint.heeds(station, reply.log):
+            self._reply(station, reply)
+
     def _handlers(self) -> dict[Role, Handler]:
         return {
-            "station": Handler(StationToHost, self._reply, self._station_up, self._station_down),
+            "station": Handler(StationToHost, self._from_station, self._station_up, self._station_down),
             "host": Handler(
                 Crossing | Heard | Plays, self._from_neighbour, self._neighbour_up, self._neighbour_down
             ),
