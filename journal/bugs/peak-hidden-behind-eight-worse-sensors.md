@@ -6,7 +6,7 @@
 
 **Cause.** A mesh names every sensor beyond a limit, but sends the values of only the furthest eight.
 
-**Fix.** If all eight were already beyond the limit `off_rounds` ago, the round asks for the values of up to 256 sensors that were not. That is the pass which already fetches a lacking pin, so neither the firmware nor the wire changes.
+**Fix.** If none of the eight has passed the limit anew within `off_rounds`, the round asks for the values of up to 256 sensors that have. The first version looked at one old round only, so one blank reading of a broken gauge switched it off. That is the pass which already fetches a lacking pin, so neither the firmware nor the wire changes.
 Under too tight a limit every round has newcomers. So a station earns one such pass in 16 rounds, and saves up 32.
 
 **What was not built.** Leaving watched sensors out of the furthest eight would need no pass, but changes every summary, and fails for more broken gauges than are watched. Sending all values beyond a limit would flood the relays.

@@ -14,6 +14,7 @@ from typing import Final
 
 from msgspec import structs
 
+from oddspan.alarms.stretches import union
 from oddspan.api.backend import Wanted
 from oddspan.detect.cost import ChannelState
 from oddspan.detect.crowds import naming_lane
@@ -102,7 +103,10 @@ class Watcher:
         """At the end of a round, with the plan that is about to go out."""
         wanted, self._has_reviewed = self.told or self._untold(decision), True
         before, self._failed = self._held() | self._due, wanted.failed
-        self._newcomers.note([each.beyond for each in decision.channels], self._site.alarms.off_rounds)
+        absent = union(decision.unreached, decision.no_reading)
+        self._newcomers.note(
+            [each.beyond for each in decision.channels], absent, self._site.alarms.off_rounds
+        )
         if wanted.outdated:
             kept = [*dict.fromkeys([*sorted(wanted.pinned), *sorted(before), *wanted.sensors])]
             del kept[self._site.alarms.watched_sensors :]
