@@ -12,6 +12,8 @@
 But a recalibration brings a baseline nearer to the values. So only one that moves away from them by over `drift` awaits its gauge, for 28 days, and the new past begins with the step.
 If a baseline is taken away, a step of over `drift` at that time counts. Recording a replacement in the site's files would be surer, but people who forgot it would be paged as before.
 
+A model then found that the weather could cancel the step of a gauge whose thermometer was dead. The step is now measured against the channel's temperature if that has more days.
+
 **Cost.** Damage is taken for a new gauge if it follows a mistyped zero in its direction, or comes within days of a baseline's removal.
 
 **Tests.** `test_a_sound_gauge_in_place_of_one_that_read_too_high_does_not_drift`, `test_a_new_gauge_does_not_drift_though_it_is_fitted_days_after_its_revision`,

@@ -227,6 +227,17 @@ def test_the_past_of_a_gauge_that_is_fitted_weeks_after_its_revision_begins_as_i
     assert checks.found == {0: 106}
 
 
+@pytest.mark.parametrize("step", [12, -12])
+def test_new_gauges_do_not_drift_though_the_old_ones_thermometers_were_dead(checks, step):
+    months, own = sound_months(0, SENSORS, 80), range(0, 12, 2)
+    months.celsius[6 * 30 : 6 * 65, own] = np.nan
+    months.values[6 * 65 :, own] += step
+    checks.take(65, months.batch(range(65)))
+    checks.edit(sensors=with_cells("zero", **{f"S{each}": str(step) for each in own}))
+    checks.take(80, months.batch(range(65, 80), revision=1))
+    assert checks.found == {}
+
+
 def test_damage_in_the_direction_of_a_recalibration_is_not_taken_for_a_late_gauge(checks):
     months = sound_months(0, SENSORS, 80)
     months.values[6 * 65 :, 0] += 30

@@ -4,7 +4,8 @@ A site's files give a new baseline both to a new gauge and to a recalibrated one
 values step with it.
 """
 
-from functools import lru_cache
+from collections import defaultdict
+from functools import lru_cache, partial
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -12,7 +13,7 @@ import polars as pl
 from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
-from oddspan.archive.pasts import NO_DAY, PAST_DAYS, SKIPPED_DAYS, PastStarts
+from oddspan.archive.pasts import NO_DAY, PAST_DAYS, SKIPPED_DAYS, Pasts, PastStarts
 from oddspan.archive.store import DAY_BLOCKS, ArchiveStore, Sensors
 from oddspan.readings.units import unit_of
 from oddspan.site.lines import Floats, fit_lines, medians
@@ -55,9 +56,12 @@ class GaugeChanges:
     def __init__(self, store: ArchiveStore) -> None:
         self._store = store
         self._steps: dict[int, _Steps] = {}
+        self._lenders = defaultdict[int, Pasts](partial(Pasts, store))
+        """By revision, for one check."""
 
     def begin(self, changed_day: int) -> None:
         """A check. No medians of an earlier day have come since the last one began."""
+        self._lenders.clear()
         for steps in self._steps.values():
             steps.last_days[steps.last_days >= changed_day] = _UNSETTLED
 
@@ -120,14 +124,19 @@ class GaugeChanges:
 
     def _days(self, sensors: Sensors, days: range, site: Site) -> pl.DataFrame:
         """These and their pasts, in order. A revision cuts its day in two."""
-        first = days.start - PAST_DAYS - 3 * SKIPPED_DAYS
-        rows = self._store.rows(sensors, range(first * DAY_BLOCKS, (days.stop + 1) * DAY_BLOCKS))
-        return (
-            rows.filter(pl.col("value").is_not_null(), pl.col("revision") <= site.revision)
+        span = range(days.start - PAST_DAYS - 3 * SKIPPED_DAYS, days.stop + 1)
+        rows = (
+            self._store.rows(sensors, range(span.start * DAY_BLOCKS, span.stop * DAY_BLOCKS))
+            .filter(pl.col("value").is_not_null(), pl.col("revision") <= site.revision)
             .group_by("sensor", "revision", day=pl.col("block") // DAY_BLOCKS)
             .agg(pl.col("value", "temperature").median())
             .sort("day", "revision")
         )
+        lent_c = np.full(len(rows), np.nan)
+        if rows["temperature"].has_nulls():
+            table = self._lenders[site.revision].lent(sensors, span, site)
+            lent_c = table[rows["day"] - span.start, np.searchsorted(sensors, rows["sensor"])]
+        return rows.with_columns(lent=lent_c)
 
 
 def allowed_drifts(sensors: Sensors, levels: Floats, site: Site) -> Floats:
@@ -147,8 +156,9 @@ def _steps(days: pl.DataFrame, sensors: Sensors, new: Site, site: Site) -> _Step
     assert new.previous
     is_after = pl.col("revision") >= new.revision
     before = _table(days.filter(~is_after).reverse(), sensors, _DAYS_BEFORE)
-    line = fit_lines(np.stack([*before[:2], np.isfinite(before[0] + before[1]), np.isfinite(before[0])], 1))
     after = _table(days.filter(is_after), sensors, _DAYS_AWAITED + _DAYS_AFTER)
+    before, after = _with_best_temperatures(before, after)
+    line = fit_lines(np.stack([*before[:2], np.isfinite(before[0] + before[1]), np.isfinite(before[0])], 1))
     # Each is by day in a window, by window and by sensor.
     values, celsius, dates, revisions = np.moveaxis(sliding_window_view(after, _DAYS_AFTER, 1), 3, 1)
     away = values - line.level - np.nan_to_num(line.per_kelvin * (celsius - line.middle_c))
@@ -172,12 +182,18 @@ def _steps(days: pl.DataFrame, sensors: Sensors, new: Site, site: Site) -> _Step
     return _Steps(*np.array(figures, np.int64))
 
 
+def _with_best_temperatures(*tables: Floats) -> list[Floats]:
+    """Each `_table` with only one temperature: a sensor's own, or its channel's if that has more days."""
+    own, lent = np.isfinite(np.concatenate(tables, 1)[[1, 4]]).sum(1)
+    return [np.array([each[0], np.where(lent > own, each[4], each[1]), *each[2:4]]) for each in tables]
+
+
 def _table(days: pl.DataFrame, sensors: Sensors, count: int) -> Floats:
-    """The value, temperature, day and revision of each sensor's first so many rows, by row and sensor."""
+    """The value, temperature, day, revision and lent temperature of each sensor's first so many rows."""
     rows = days.with_columns(row=pl.int_range(pl.len()).over("sensor"))
     rows = rows.filter(pl.col("row") < count, pl.col("sensor").is_in(sensors.tolist()))
-    table = np.full((4, count, len(sensors)), np.nan)
-    figures = rows.select("value", "temperature", "day", "revision").to_numpy().T
+    table = np.full((5, count, len(sensors)), np.nan)
+    figures = rows.select("value", "temperature", "day", "revision", "lent").to_numpy().T
     table[:, rows["row"], np.searchsorted(sensors, rows["sensor"])] = figures
     return table
 

@@ -156,6 +156,10 @@ class Pasts:
             lines[:, :, own] = np.where(applies[:, own], line[:, None], lines[:, :, own])
         return lines
 
+    def lent(self, sensors: Sensors, days: range, site: Site) -> Floats:
+        """By day and sensor, its channel's temperature, for a past that ends with these days."""
+        return self._lent_to(days.stop + SKIPPED_DAYS, sensors, days, site)
+
     def _lent_to(self, week: int, sensors: Sensors, days: range, site: Site) -> Floats:
         """By day and sensor, its channel's temperature, for this week's line.
 
