@@ -55,6 +55,11 @@ The made-up hangers agreed. The reference sites did not: their thresholds are ti
 The same version took a backtest's verdict on 6,000 sensors from 0.33 to 3.4 ms. Looking for crowds first makes that 0.6 to 0.7 ms.
 In a flood, the further values of a feed without values also made `back` call 155 of 1,609 sound sensors `not back`, where it had been 113. It now saves none there, as alarms leave nobody out in a flood.
 
+## A wrong guess: loads pass
+So that a mended member would not lead the names among the sound ones, the station followed no member that had left its place. A model testing it lifted a whole channel by 1.25 d for twelve rounds.
+The crowd went unnamed, all its spells ended, and its next member paged nobody. The station now follows members that have left together. Two that are mended at once can so cost a tight channel a pass in each of ten rounds.
+`test_a_mesh_follows_a_failed_crowd_that_a_lasting_load_moves` shows it.
+
 ## What stays
 A crowd that stragglers join to the sound readings is not named, so it pages as it did before. A feed with every value finds it.
 More than k members that fail in the same rounds were never outliers, so none is known to have failed. A feed misses those too.

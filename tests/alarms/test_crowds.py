@@ -14,6 +14,8 @@ from oddspan.alarms.panel import Panel
 from oddspan.alarms.peers import compared_within
 from oddspan.alarms.samples import table_of
 from oddspan.api.backend import Wanted
+from oddspan.detect.plan import blind
+from oddspan.detect.query import Query
 from oddspan.feed.judge import CentralJudge
 from oddspan.log.values import values_of, whole_spans
 
@@ -187,3 +189,15 @@ def test_a_mesh_pages_members_that_leap_to_an_outlier_at_the_very_threshold(tmp_
     rows = failing(1).repeat(40, axis=0)
     rows[5:, SLACK] = rows[20:, 40 : 40 + joining] = np.sort(rows[0])[K - 1] - D - 5
     assert Told(site_of(tmp_path, rows), "mesh").play(rows)[-1] == (29, SLACK)
+
+
+@pytest.mark.parametrize("load", [-3 * D, 5 * D // 4, 6 * D])
+def test_a_mesh_follows_a_failed_crowd_that_a_lasting_load_moves(tmp_path, load):
+    rows = failing(90)
+    rows[50:70] += load
+    rows[85:, 21] = 4000
+    told = Told(site_of(tmp_path, rows), "mesh")
+    told.play(rows[:50])
+    told.mesh.conductor._planner.plan = Query((blind(told.mesh.channels[0]),))
+    told.mesh.conductor._planner.observe = lambda *_: None  # No plan names the crowd.
+    assert (87, 21) in told.play(rows[50:])

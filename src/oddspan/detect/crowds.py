@@ -118,12 +118,14 @@ def thinned(scene: ChannelState, failed: Mapping[int, int]) -> ChannelState:
 
 
 def _crowds_in(scene: ChannelState, failed: Mapping[int, int]) -> Spans:
-    """It follows no member that has left its place, as a mended one does."""
+    """It follows members that move together, as under a load, but none that leaves alone, as if mended."""
     histogram, d = scene.finding.histogram, scene.query.threshold or 0
-    now = (histogram.named.get(sensor, histogram.watched.get(sensor, at)) for sensor, at in failed.items())
-    return _crowds_at(
-        scene, [at for at, value in zip(failed.values(), now, strict=True) if abs(value - at) < d]
+    now = np.array(
+        [histogram.named.get(s, histogram.watched.get(s, at)) for s, at in failed.items()], np.int64
     )
+    has_left = abs(now - np.array([*failed.values()], np.int64)) >= d
+    is_followed = ~has_left | (company(now, np.sort(now[has_left]), d) > 1)
+    return _crowds_at(scene, now[is_followed].tolist())
 
 
 def _crowds_at(scene: ChannelState, places: list[int]) -> Spans:
