@@ -15,13 +15,8 @@ from oddspan.protocol.recorded import NoValue, RecordedSample, RecordedSpan, enc
 FAILED = 4026
 
 
-@pytest.mark.parametrize(
-    ("before", "after", "pages"),
-    [(6000, 6030, 1), (6000, 1500, 2), (6000, FAILED, 2), (FAILED, FAILED, 2), (NoValue.RESTARTED, 6030, 2)],
-    ids=["mended", "into another crowd", "others join it", "it had lain there before", "it has rebooted"],
-)
-def test_the_end_of_a_serious_spell_pages_nobody_if_its_history_shows_it_back(tmp_path, before, after, pages):
-    log, fetches = Log(site := small_site(tmp_path)), Fetches()
+def pages_of(log, before, after):
+    site, fetches = log.site, Fetches()
     log.save(times=50)
     log.save(outliers=[4], times=5)
     log.save_note(msgpack.encode(Act(b"1", ("outlier-4-52",), "", "")))
@@ -33,4 +28,22 @@ def test_the_end_of_a_serious_spell_pages_nobody_if_its_history_shows_it_back(tm
         log.save_note(msgpack.encode(pieces), pieces.id)
     log.save(values=[Value(4, after, None)], times=12)
     with closing(indexed(log)) as index:
-        assert [each.event.change for each in index.events(0, 9)].count("raised") == pages
+        return [each.event.change for each in index.events(0, 9)].count("raised")
+
+
+@pytest.mark.parametrize(
+    ("before", "after", "pages"),
+    [(6000, 6030, 1), (6000, 1500, 2), (6000, FAILED, 2), (FAILED, FAILED, 2), (NoValue.RESTARTED, 6030, 2)],
+    ids=["mended", "into another crowd", "others join it", "it had lain there before", "it has rebooted"],
+)
+def test_the_end_of_a_serious_spell_pages_nobody_if_its_history_shows_it_back(tmp_path, before, after, pages):
+    assert pages_of(Log(small_site(tmp_path)), before, after) == pages
+
+
+@pytest.mark.parametrize(("threshold", "after", "pages"), [(1, 6030, 2), (40, 6500, 1)])
+def test_it_is_back_by_today_s_threshold_and_not_by_that_of_its_calibration(
+    tmp_path, threshold, after, pages
+):
+    log = Log(small_site(tmp_path))
+    log.edit(toml={"threshold = 4.0": f"threshold = {threshold}"})
+    assert pages_of(log, 6000, after) == pages

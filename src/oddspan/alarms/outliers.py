@@ -273,7 +273,8 @@ class OutlierAlarms(Struct, omit_defaults=True):
         if case := self.cases.get(sensor):
             listed = case.alarm.raised + 1 - site.alarms.on_rounds
             own = [each for each in samples if listed - LEAP_ROUNDS <= each.round < listed]
-            if own := [each for each in own[-VALUES:] if each.revision == own[-1].revision]:
+            own = [each for each in own[-VALUES:] if each.revision == own[-1].revision]
+            if own and is_among(sensor, under(site, own[-1].revision).measuring):
                 case.fetched = case.fetched or sorted(own)[len(own) // 2]
 
     def far_apart(self, site: Site) -> Iterator[tuple[int, int]]:
@@ -510,8 +511,9 @@ def _is_near_before(case: OutlierCase, course: Course, site: Site) -> bool:
         return False
     then, now = (outlier_terms(case.alarm.sensor, under(site, each.revision)) for each in (before, latest))
     level, listed = now.level(latest.value), course.terms[last.revision]
-    has_left = listed.is_like(now) and abs(level - listed.level(last.value)) >= then.threshold
-    is_near = now.is_like(then) and abs(level - then.level(before.value)) < SERIOUS * then.threshold
+    threshold = min(listed.threshold, now.threshold) if listed.is_like(now) else now.threshold
+    has_left = listed.is_like(now) and abs(level - listed.level(last.value)) >= threshold
+    is_near = now.is_like(then) and abs(level - then.level(before.value)) < SERIOUS * threshold
     return is_near and (case.before is not None or has_left)
 
 
