@@ -88,7 +88,7 @@ The tests list those that are still open. The first showed only with small bound
 - After a revision of a zero, a channel or a unit, whether a value is back may be `unknown`. It may not be the opposite.
 - With a small spool and late records, a median may be a gap. It may not be another number.
 - A report does not count the time before the log's first round, and a block without any record has no gap there.
-- With small bounds, one day's drifts make several alarms. Only those in which a sensor doubles then rise again. A sensor's first rise and its own doublings must still page.
+- With small bounds or late records, one day's drifts make several alarms. Only those in which a sensor doubles then rise again. A sensor's first rise and its own doublings must still page.
 
 ## Wrong guesses
 
@@ -99,3 +99,7 @@ The tests list those that are still open. The first showed only with small bound
 - **The station's clock.** Left at the machine's time, it dated a reset a year after its alarm, and reports beside a dead mesh seemed wrong. The station now has the feed's clock.
 - **Knowing that a station is done.** No answer says that drift has been checked. The trial waits until the figures are right, or until 100 requests through the station's threads have seen
   no new note. So a false alarm that comes after the right ones is seen only at the next visit, and after the last visit not at all.
+
+## Fresh seeds
+
+A seed takes about half a minute of one busy core, so the 2,000 that were wanted have not been played.

@@ -70,7 +70,8 @@ def may_differ(figure, row, telling, served, wanted):
     if figure == OWN_DRIFTS:  # A page names the other sensors of its alarm too, which "pages" compares.
         return row in served[figure]
     is_lacking_drift = figure in ("pages", "rises") and row[0] == "drift" and row in wanted[figure]
-    if "small_bounds" in ways and is_lacking_drift and any(each[0] == "drift" for each in served[figure]):
+    is_parted = ways & {"small_bounds", *COME_LATE}
+    if is_parted and is_lacking_drift and any(each[0] == "drift" for each in served[figure]):
         # A day's drifts make several alarms, and only one whose sensor doubles rises again.
         if figure == "pages":
             return row not in wanted[OWN_DRIFTS]

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from harness.known import known_issue, symptom
+from harness.known import cases, known_issue, symptom
 from harness.processes import oddspan
 from harness.sites import edit_site, random_site, with_cells
 from harness.weathered_resets import KINDS, outcomes
@@ -270,6 +270,25 @@ def test_a_mended_sensor_is_back_though_its_failure_came_late_and_after_a_revisi
             for late in made[5:12] if number == 17 else ():
                 cluster.save_late(replace(late, time_ms=int(1000 * START.timestamp()) + 30_000 * late.round))
         assert resettable(cluster)["S4"]["back"] == said
+
+
+@pytest.mark.parametrize(
+    "is_late", cases([False, True], known_issue("a late rise takes the usual value of today"), True)
+)
+def test_a_sensor_that_has_settled_off_is_not_back_though_its_failure_came_late(tmp_path, is_late):
+    site = random_site(tmp_path / "site", sensors=40, channels={"strain": {"k": 3, "threshold": D}})
+    steps = np.full((60, 40), 600.0)
+    steps[5:12, 4], steps[12:, 4] = 600 + 10 * D, 600 + 0.45 * D
+    judge, late = CentralJudge(site), range(5, 12) if is_late else ()
+    made = [judge.decision(n, row, judge.distances(row[None])[0], None) for n, row in enumerate(steps)]
+    with served(site, tmp_path) as cluster:
+        for number in range(60):
+            cluster.save(decide(site, number, unreached=[(0, 40)]) if number in late else made[number])
+            for n in late if number == 35 else ():
+                cluster.save_late(replace(made[n], time_ms=int(1000 * START.timestamp()) + 30_000 * n))
+        said = resettable(cluster)["S4"]["back"]
+    with symptom():
+        assert said == "not back"
 
 
 def test_alarms_of_a_release_that_kept_no_moves_are_never_called_back_without_a_baseline(
