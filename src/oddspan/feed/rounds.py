@@ -207,8 +207,9 @@ class Rounds:
         overloads = self._limits.due(
             range(max(now - self._live_rounds, head), sys.maxsize), self._now_s, size
         )
-        if overloads and self._unread and not self._is_long():  # Those that come soon wait for the rest.
-            overloads = [x for x in overloads if not far <= x < (self._state.head or first) + most]
+        soon = range(far, (self._state.head or first) + most)
+        if self._unread and any(place in soon for place in overloads) and not self._is_long():
+            overloads = [place for place in overloads if place not in soon]  # Those wait for the rest.
         stop = max([stop, *(place + 1 for place in overloads if place < far)])
         if held_up := [place for place in overloads if place >= far][-size:]:
             shown, coming = self._limits.passed(head - 1), self._limits.passed(min(first, gap))
