@@ -6,7 +6,7 @@
 
 **Cause.** The thermometer's lines had been read, for the gauges that it had then, and deleted.
 
-**Fix.** Such a reading takes its round's temperature from the gauge that has had the thermometer longest (`thermometers.py`). Keeping every thermometer's lines would have cost each site for a rare case.
+**Fix.** Such a reading takes its round's temperature from the gauge that had had the thermometer longest before that revision, which may be the one that it replaces (`thermometers.py`). Keeping every thermometer's lines would have cost each site for a rare case.
 
 **Cost.** It needs the round's records, which the spool keeps only up to its bound.
 

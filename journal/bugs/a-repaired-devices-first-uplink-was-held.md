@@ -6,7 +6,8 @@
 
 **Cause.** Any return counted as sending in turn.
 
-**Fix.** It does not if this device has paused for over 2.5 of its intervals, and the other has sent several meanwhile. At first only a device that began in the pause was excused, which held a stand-in that served twice.
+**Fix.** It does not if the other device has sent several meanwhile, and either began only then, or this one has paused for over 2.5 of its intervals.
+The first rule alone held a stand-in that served twice. The second alone let a slow namesake's second uplink through, and held a device that had lost uplinks before it died.
 
 **Cost.** A slow namesake gets one more record judged before both are held. So does one that loses two uplinks in a row. A pause must also last 2.5 rounds, or two namesakes that each send in pairs would pass for one device. Those whose pairs are further apart still do.
 

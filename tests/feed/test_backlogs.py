@@ -504,6 +504,32 @@ def test_a_fast_logger_s_backlog_in_several_files_gives_no_round_a_second_record
     assert not any(each.rivals for _ in range(2) for each in bench.run(200))
 
 
+def test_the_rest_of_a_file_keeps_its_hour_of_autumn_though_a_long_one_follows(begin, path):
+    start_s = datetime(2027, 10, 31, 0, 50, tzinfo=UTC).timestamp()
+    bench, logger = begin(path.parent, start_s=start_s, more='[readings]\ntime_zone = "Europe/Berlin"')
+    logger.stamp = lambda n: f"{datetime.fromtimestamp(start_s + 30 * n, ZoneInfo('Europe/Berlin')):%F %T}"
+    write(path, logger, range(8), range(10))
+    bench.now_s += 30 * 10
+    bench.run()
+    write(path, logger, range(8), range(10, 20))
+    os.utime(path, (start_s,) * 2)
+    write(path.with_name("next.csv"), logger, range(8), range(20, 240))
+    bench.now_s += 30 * 230
+    assert_all_saved(bench, logger, range(8), range(240))
+
+
+def test_another_logger_s_backlog_holds_up_no_report_of_a_stuck_gauge(running, path):
+    bench, logger = running
+    write(path, logger, PIER, range(PAST - 30))
+    bench.step()
+    for record in range(PAST, PAST + 120):
+        write(path.with_name("live.csv"), logger, LIVE, [record], 600 * (40 < record - PAST < 90))
+    bench.now_s += 30 * 120
+    verdicts = bench.run(70)
+    reported = [(x.time_ms / 1000 - logger.start_s) / 30 for x in verdicts if (0, True) in x.motions]
+    assert min(reported) == PAST + 71
+
+
 def fast_backlog(bench, logger, path, records, overloaded):
     """Ten records a round, of which number 400 is the present's. H5 is beyond its limits in some."""
     fast = Logger(bench.history.site, logger.start_s + 30 * PAST - 3 * 400)

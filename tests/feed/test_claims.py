@@ -293,3 +293,17 @@ def test_a_held_line_gets_no_temperature_from_a_gauge_that_had_another_thermomet
     moved = more + '{T = ["H1", "H9", "H2"]}'
     bench.revise(wired_site(tmp_path / "new", 9, more=moved, columns={"per_kelvin": 5}))
     assert judged(bench) == [601, 602, 609]
+
+
+def test_a_held_line_gets_its_temperature_though_its_gauge_replaces_the_thermometer_s_only_one(
+    begin, path, tmp_path
+):
+    more = (
+        f'[sources.pier]\npaths = "{path}"\nsensor_column = "sensor"\nvalue_column = "value"\nthermometers = '
+    )
+    bench, _ = begin(more=more + '{T = ["H1"]}', columns={"per_kelvin": 5})
+    append(path, f"time,sensor,value\n{TIME},H2,702\n{TIME},H9,709\n{TIME},T,20\n")
+    assert judged(bench) == [] and bench.verdicts()
+    bench.save()
+    bench.revise(wired_site(tmp_path / "new", 9, more=more + '{T = ["H9"]}', columns={"per_kelvin": 5}))
+    assert judged(bench) == [609]

@@ -264,3 +264,17 @@ def test_a_namesake_that_sends_twice_as_often_has_no_record_judged(begin):
     assert "both send as H1" in bench.warning
     with symptom():
         assert max(found) < 704
+
+
+@pytest.mark.parametrize(
+    ("own", "others", "is_taken"),
+    [([3, 9], range(12), False), ([0, 1, 8, 14], range(9, 14), True)],
+    ids=["a slow namesake", "a device that lost uplinks before its repair"],
+)
+def test_a_device_s_last_interval_alone_does_not_say_whether_it_is_back(begin, own, others, is_taken):
+    bench, logger = begin(at=14, more=UPLINKS.format("chirpstack"), connects=False)
+    for at, eui in sorted([*((n, "00aa") for n in own), *((n + 0.2, "00ff") for n in others)]):
+        bench.hear(
+            (eui, json.dumps(uplink("chirpstack", eui, logger.stamp(at), 700 if at == own[-1] else 600)))
+        )
+    assert (700 in by_sensor(bench)["H1"]) == is_taken

@@ -11,7 +11,7 @@ from typing import Final, NamedTuple
 from oddspan.feed.spool import FeedSpool
 
 PAUSE: Final = 2.5
-"""In a device's last intervals, or in rounds if those are longer. One lost uplink is no pause."""
+"""In a device's last intervals, and in rounds. One lost uplink is no pause."""
 
 
 class _Span(NamedTuple):
@@ -36,11 +36,13 @@ class Devices:
     def namesake(self, sensor: str, device: str, time_us: int, ignored: Container[str]) -> str | None:
         """Notes a record. Returns another device that has fed its sensor since this one's last record.
 
-        A namesake keeps its pace. If this one has paused, another that sent several meanwhile has stood in.
+        One that has sent several since has stood in, if it began only then, or if this one has paused.
         """
         spans = self._spans[sensor]
         first_us, before_us, last_us = spans.get(device) or (time_us,) * 3
-        has_paused = time_us - last_us > PAUSE * max(last_us - before_us, self._round_us)
+        interval_us = last_us - before_us
+        has_paused = time_us - last_us > PAUSE * interval_us > 0
+        was_away = time_us - last_us > PAUSE * self._round_us
         if time_us > last_us:
             before_us, last_us = last_us, time_us
         spans[device] = _Span(min(first_us, time_us), before_us, last_us)
@@ -49,7 +51,8 @@ class Devices:
             is_in_turn = (
                 other != device and span.first_us < time_us and span.last_us >= min(before_us, time_us)
             )
-            stood_in = has_paused and before_us < span.before_us < span.last_us < time_us
+            began_us = span.before_us if has_paused else span.first_us
+            stood_in = was_away and before_us < began_us < span.last_us < time_us
             if is_in_turn and not stood_in and other not in ignored:
                 return other
         return None

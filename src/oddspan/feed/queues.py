@@ -42,11 +42,15 @@ class Portion(NamedTuple):
 def new_portions(db: sqlite3.Connection, share: float = 1) -> list[Portion]:
     """One for each queue that has more, and then one of all the other queues, in the order of arrival."""
     queues, room, portions, rest = [*in_use(db)], share * STEP_BYTES[Stage.NEW], [], list[Queued]()
+    stopped = -1, 0
     for left, queue in zip(range(len(queues), 0, -1), queues, strict=True):
         own = portion(db, f"FROM pieces {UNREAD} AND queue = ? ORDER BY id", (queue,), room / left)
+        if queue % 2 and stopped[0] == queue - 1 and stopped[1] < own.pieces[0].key:
+            continue  # A source's bulk waits for the rest of the file that came before it.
         room -= own.size
         if own.has_more:
             portions.append(own)
+            stopped = queue, own.pieces[-1].key
         else:
             rest += own.pieces
     return [*portions, Portion(sorted(rest))]

@@ -5,13 +5,14 @@ A gauge's readings count in their order. So a round that is judged ahead of a ba
 
 import sys
 from itertools import chain
-from typing import Final
+from typing import Final, NamedTuple
 
 import numpy as np
 from msgspec import Struct, structs
 
 from oddspan.feed.cells import OpenRound, RoundRecords
 from oddspan.feed.spool import FeedSpool
+from oddspan.feed.stored_rounds import Chosen
 from oddspan.log.decision import Decision
 from oddspan.site.model import Site
 from oddspan.site.wired import TURN_ROUNDS, Reports, WiredMemory, WiredSensors
@@ -30,15 +31,21 @@ class _Gauges(Struct):
     """The last at which each has had a reading."""
 
 
+class Backlog(NamedTuple):
+    """From that place on, the readings of these gauges are judged before their turn."""
+
+    start: int
+    columns: Chosen
+
+
 class GaugeReports:
     def __init__(self, spool: FeedSpool, cells: RoundRecords) -> None:
         self._spool, self._cells = spool, cells
         self._wired: WiredSensors | None = None
         self._steps = 0
-        self.stop = sys.maxsize
-        """Rounds from this place on are judged before their turn."""
+        self.backlog = Backlog(sys.maxsize, np.zeros(0, bool))
         self._early: set[int] = set()
-        """Those that were, and have not counted yet."""
+        """The rounds with readings that were judged before their turn, and have not counted yet."""
 
     def revise(self, site: Site) -> None:
         """Call `save` before the cells are revised, and this after."""
@@ -67,31 +74,34 @@ class GaugeReports:
         bounds = head, int(self._places.max()), UNSEEN_ROUNDS
         unseen = db.execute(f"{sql} AND place > ? ORDER BY place DESC LIMIT ?", bounds)
         for (place,) in sorted({*recent, *unseen}):
-            if place < self.stop:
-                self._take(self._covered(place))
-            else:
-                self._early.add(place)
+            self._take(self._in_turn(self._covered(place)))
         self._wired = WiredSensors(structs.replace(self._wired.memory, learners=memory.learners))
         self._wired.revise(self._site, self._roster)
         self._is_current = True
 
     def added(self, this: OpenRound, decision: Decision) -> Decision:
         """With the reports on the round's readings. Each gauge's count in their order, however late."""
-        if this.place >= self.stop:
-            self._early.add(this.place)
-            return decision
         if not self._is_current:
             self._catch_up()
-        earlier = sorted(place for place in self._early if place < this.place)
+        earlier = sorted(place for place in self._early if place < min(this.place, self.backlog.start))
         self._early -= {*earlier}
-        rounds = chain(map(self._covered, earlier), [this])
+        rounds = chain(map(self._covered, earlier), [self._in_turn(this)])
         if not (reports := [*filter(None, map(self._take, rounds))]):
             return decision
-        motions = dict(each for own in reports for each in own.motions)
+        # Stuck goes before moving, as the gauge's next turn tells if that has ended.
+        motions = dict(sorted(each for own in reports for each in own.motions))
         lines = dict(
             each for own in reports for each in own.lines if decision.revision == self._site.revision
         )
         return structs.replace(decision, motions=sorted(motions.items()), lines=[*lines.items()])
+
+    def _in_turn(self, this: OpenRound) -> OpenRound:
+        """Without the readings that must wait."""
+        start, columns = self.backlog
+        if this.place < start or np.isnan(this.cells["value"][columns, 0]).all():
+            return this
+        self._early.add(this.place)
+        return this.only(~columns)
 
     def _covered(self, place: int) -> OpenRound:
         return (this := self._cells.load(place)).only(this.covered)

@@ -35,7 +35,7 @@ from oddspan.feed.cells import FIELDS, STEP_CELLS, OpenRound, RoundRecords
 from oddspan.feed.notices import Notices
 from oddspan.feed.peaks import LimitWatch
 from oddspan.feed.recall import Recall
-from oddspan.feed.reports import GaugeReports
+from oddspan.feed.reports import Backlog, GaugeReports
 from oddspan.feed.revision_intervals import Hearing, RevisionIntervals
 from oddspan.feed.spool import FeedSpool, Layer, draw_id
 from oddspan.feed.stored_rounds import packed
@@ -56,8 +56,6 @@ LIVE_S: Final = 600.0
 LEAP_ROUNDS: Final = 2000
 LEAP_CELLS: Final = 1 << 21
 """A live overload waits behind so many rounds at most, or so many cells. Either takes a few seconds."""
-_FEW_ROUNDS: Final = 10
-"""So many old ones are no backlog. A logger whose clock is slow keeps some open all the time."""
 _BACKLOG: Final = -2
 """What a round with withheld records awaits, in the place of a verdict's serial."""
 
@@ -140,10 +138,10 @@ class Rounds:
         if timely and not unread:
             cells.prune()
         late = self._in_turn(late, size)
-        self._reports.stop = 0 if unread else self._backlog_start(late)
+        self._reports.backlog = self._backlog(late)
         had_late = self._judge_late(late)
         if timely and following.start > (state.head or 0):
-            self._reports.stop = min(self._reports.stop, state.head or 0)
+            self._reports.backlog = Backlog(0, np.ones(cells.width, bool))
             self._begin_clock(following.start)
         hearings = [self.intervals.hearings(this) for this in timely]
         decisions = self._verdicts([own[0] for own in hearings])
@@ -179,17 +177,17 @@ class Rounds:
         """By their times, unless that leaves no room for the live ones."""
         return sorted(late, key=lambda this: this.place) if len(late) <= size else late[:size]
 
-    def _backlog_start(self, due: list[OpenRound]) -> int:
-        """The first round that is yet to be judged after these, if a backlog lies before the live ones."""
+    def _backlog(self, due: list[OpenRound]) -> Backlog:
+        """What is unread, or is yet to be judged after these rounds and lies before the live ones."""
         sql = "SELECT place FROM rounds INDEXED BY unjudged WHERE opened_s IS NOT NULL AND place < ?"
         db, live = self._spool.db, self._pasts()[0].start
-        rows = db.execute(f"{sql} ORDER BY place LIMIT ?", (live, len(due) + _FEW_ROUNDS + 1))
-        if len(places := {place for (place,) in rows} - {this.place for this in due}) <= _FEW_ROUNDS:
-            return sys.maxsize
-        (last,) = db.execute(f"{sql} ORDER BY place DESC", (live,)).fetchone()
-        ends = map(self.cells.load, (min(places), last))  # A new folder reads again what the log has.
-        has_news = any((~np.isnan(each.cells["value"][:, 0]) & ~each.covered).any() for each in ends)
-        return min(places) if has_news else sys.maxsize
+        columns = self.cells.backlogs.before(sys.maxsize)
+        rows = db.execute(f"{sql} ORDER BY place LIMIT ?", (live, len(due) + 1))
+        if places := {place for (place,) in rows} - {this.place for this in due}:
+            (last,) = db.execute(f"{sql} ORDER BY place DESC", (live,)).fetchone()
+            for each in map(self.cells.load, {min(places), last}):
+                columns |= ~np.isnan(each.cells["value"][:, 0]) & ~each.covered
+        return Backlog(0 if self._unread else min(places, default=sys.maxsize), columns)
 
     def _next_places(self, size: int) -> range:
         """Those whose rounds may now be made. They begin beyond the head if a live overload needs that."""
