@@ -514,6 +514,7 @@ def test_the_rest_of_a_file_keeps_its_hour_of_autumn_though_a_long_one_follows(b
     write(path, logger, range(8), range(10, 20))
     os.utime(path, (start_s,) * 2)
     write(path.with_name("next.csv"), logger, range(8), range(20, 240))
+    os.utime(path.with_name("next.csv"), (start_s + 30 * 240,) * 2)
     bench.now_s += 30 * 230
     assert_all_saved(bench, logger, range(8), range(240))
 
