@@ -653,3 +653,33 @@ def test_an_earlier_overload_goes_before_the_sound_rounds_that_a_live_one_has_pa
     first = next(n for n, (each, _) in enumerate(bench.saved) if max(readings(each), default=0) > 1000)
     with symptom():
         assert first < 100
+
+
+@known_issue("only rounds are refused, and those that a live overload has passed over are none")
+def test_hours_without_a_record_are_refused_though_a_live_overload_has_passed_over_them(begin, path):
+    bench, logger = begin(more=LIMITS)
+    write(path, logger, range(8), [0])
+    bench.run()
+    bench.now_s += 30 * PAST
+    write(path, logger, range(8), [*range(1, 200), *range(440, PAST)])
+    write(path, logger, range(8), [PAST], 900)
+    empty = [each for each in bench.run(70) if each.time_ms / 1000 == logger.start_s + 30 * 300]
+    with symptom():
+        assert empty
+
+
+@known_issue(
+    "a record of a round's very time is never withheld, though an earlier one may have that time too"
+)
+def test_a_round_takes_the_first_record_of_its_time_though_a_tail_begins_amid_those(begin, path):
+    bench, logger = begin()
+    write(path, logger, range(8), [0])
+    bench.run()
+    bench.now_s += 30 * 10
+    for record in range(1, 11):
+        for value in range(601, 661):
+            write(path, logger, range(8), [record], value)
+    firsts = [readings(each)[0] for each in bench.run(70) if each.covered and not each.rivals]
+    assert firsts[:9] == [601] * 9
+    with symptom():
+        assert firsts[9] == 601
