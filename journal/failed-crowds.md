@@ -51,6 +51,7 @@ The made-up hangers agreed. The reference sites did not: their thresholds are ti
 | The busiest relay's charge for queries and summaries | 298 µC a round | 334 | 293 |
 
 `hot`, `steady` and `field` had asked in 16, 60 and 80 rounds, and then asked in none. The fall to 293 is the luck of the plans.
+With the real firmware, 600 rounds of `shallow` on two fresh seeds gave the same coverage, share of raw, life and p99 with the naming as without it.
 
 The same version took a backtest's verdict on 6,000 sensors from 0.33 to 3.4 ms. Looking for crowds first makes that 0.6 to 0.7 ms.
 In a flood, the further values of a feed without values also made `back` call 155 of 1,609 sound sensors `not back`, where it had been 113. It now saves none there, as alarms leave nobody out in a flood.
@@ -64,4 +65,6 @@ The crowd went unnamed, all its spells ended, and its next member paged nobody. 
 A crowd that stragglers join to the sound readings is not named, so it pages as it did before. A feed with every value finds it.
 More than k members that fail in the same rounds were never outliers, so none is known to have failed. A feed misses those too.
 A crowd that had formed under 0.5.0 has ended its spells, and stays company until its members are mended.
+A model testing the upgrade found the same while one station still ran 0.5.0: two joiners paged nobody, and two unmoved members paged again. That station lists no hidden reading, and may save what it finds. How the spells then end at the others was not traced.
+`test_a_failed_crowd_that_0_5_0_has_judged_hides_no_later_member` is expected to fail.
 A round without time for a further pass saves no span if its plan names none. After ten such rounds in a row, the spells end and page as they did before.

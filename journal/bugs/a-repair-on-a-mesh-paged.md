@@ -18,4 +18,4 @@ For a saved value too, d is now the lower of the thresholds at the last listing 
 **Still open.** Without a history the repair pages once: behind a wired gateway or a feed without values, after a sensor's reboot, or once the budget of histories is spent.
 So does a spell that ends because twins read again, or because the others get new zeros. Those give the verdicts of members that fail alike, and a missed page would be worse.
 
-**Tests.** `test_the_end_of_a_serious_spell_pages_nobody_if_its_history_shows_it_back` and `test_it_is_back_by_today_s_threshold_and_not_by_that_of_its_calibration`.
+**Tests.** `test_the_end_of_a_serious_spell_pages_nobody_if_its_history_shows_it_back` and `test_a_sensor_is_back_by_today_s_threshold_and_not_by_its_calibration_s`.

@@ -18,3 +18,6 @@
 
 **Tests.** `test_an_outlier_that_takes_none_of_a_load_pages_once_at_its_new_distance`, `test_what_a_new_zero_adds_to_a_distance_is_no_growth_and_hides_none`,
 and `test_a_revision_that_leaves_distances_alone_hides_no_growth_in_its_first_round`, which is back as it was.
+
+**Still open.** A listing is certain even if its nearest peers gave no reading, so the longer distance pages once more. Demanding the mark's coverage of every listing was tried.
+One dead gauge anywhere then hid a hanger that took none of a load, so it was dropped. `test_an_outlier_that_has_not_moved_does_not_page_again_when_its_peers_give_no_reading` is expected to fail.

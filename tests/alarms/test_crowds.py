@@ -6,6 +6,7 @@ from msgspec import structs
 
 from harness.crowds import WAYS, Told
 from harness.hangers import HANGERS, SLACK, bridge, new_zeros, reset
+from harness.known import known_issue, symptom
 from harness.promises.peers import apart
 from harness.scenes import played
 from harness.sites import random_site, write_site
@@ -201,3 +202,26 @@ def test_a_mesh_follows_a_failed_crowd_that_a_lasting_load_moves(tmp_path, load)
     told.mesh.conductor._planner.plan = Query((blind(told.mesh.channels[0]),))
     told.mesh.conductor._planner.observe = lambda *_: None  # No plan names the crowd.
     assert (87, 21) in told.play(rows[50:])
+
+
+@known_issue("a member whose spell has ended is company again, though it still reads as it did")
+def test_a_failed_crowd_that_0_5_0_has_judged_hides_no_later_member(tmp_path):
+    rows = failing()
+    rows[3:, FIVE[1:]] = 4000
+    told = Told(site_of(tmp_path, rows), "mesh")
+    with pytest.MonkeyPatch.context() as rules:
+        rules.setattr("oddspan.alarms.outliers.whole_spans", lambda _: [])
+        assert {sensor for _, sensor in told.play(rows[:35])} == {SLACK, *FIVE[1:]}
+    rises = told.play(rows[35:])
+    with symptom():
+        assert (47, 20) in rises
+
+
+@known_issue("only a crowd that a gap of d parts from the others is named")
+def test_on_a_mesh_a_failed_crowd_hides_no_member_though_stragglers_join_it_to_the_sound_ones(tmp_path):
+    rows = failing()
+    rows[:, 100:110] = np.linspace(4180, 5820, 10).round()
+    assert 20 in {sensor for _, sensor in Told(site_of(tmp_path / "feed", rows), "feed").play(rows)}
+    rises = Told(site_of(tmp_path / "mesh", rows), "mesh").play(rows)
+    with symptom():
+        assert 20 in {sensor for _, sensor in rises}

@@ -41,7 +41,7 @@ def test_the_end_of_a_serious_spell_pages_nobody_if_its_history_shows_it_back(tm
 
 
 @pytest.mark.parametrize(("threshold", "after", "pages"), [(1, 6030, 2), (40, 6500, 1)])
-def test_it_is_back_by_today_s_threshold_and_not_by_that_of_its_calibration(
+def test_a_sensor_is_back_by_today_s_threshold_and_not_by_its_calibration_s(
     tmp_path, threshold, after, pages
 ):
     log = Log(small_site(tmp_path))
