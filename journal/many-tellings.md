@@ -103,3 +103,13 @@ The tests list those that are still open. The first showed only with small bound
 ## Fresh seeds
 
 A seed takes about half a minute of one busy core, so the 2,000 that were wanted have not been played.
+Each run below began after the fixes for the one before.
+
+| first seed | played | failed | causes |
+|---|---|---|---|
+| 8320000 | 65 | 6 | Three reports after a leap, two answers on what is back after a revision, and values served twice |
+| 8330000 | 60 | 5 | Three answers on what is back, a page after a restore, and the reason of a gap |
+| 8340000 | 60 | 3 | Two answers on what is back, and an excuse that the trial lacked |
+| 8350000 | 45 | 1 | An answer on what is back, for a failure just after a recalibration |
+
+The answers on what is back still differ in about one seed of 30. The README lists three causes: most witnesses have stepped, a late failure takes later values for earlier ones, and no value from before is known.
