@@ -6,12 +6,14 @@
 
 **Cause.** Any return counted as sending in turn.
 
-**Fix.** It does not if the other device has sent several meanwhile, and either began only then, or this one has paused for over 2.5 of its intervals.
-The first rule alone held a stand-in that served twice. The second alone let a slow namesake's second uplink through, and held a device that had lost uplinks before it died.
+**Fix.** It does not if the other device began after this one's last record, and has sent several.
 
-**Cost.** A slow namesake gets one more record judged before both are held. So does one that loses two uplinks in a row. A pause must also last 2.5 rounds, or two namesakes that each send in pairs would pass for one device. Those whose pairs are further apart still do.
+**Cost.** A slow namesake gets one more record judged before both are held. A stand-in that serves a second time still has its first uplink held (`test_a_stand_in_that_serves_a_second_time_is_read_at_once`). Excusing every run of several uplinks would let two namesakes that each send in pairs pass for one device.
+
+**What failed.** We excused any device that had paused for over 2.5 of its intervals. That let a slow namesake's second uplink through, which paged, and held a device that had lost uplinks before it died.
+Both rules together passed those cases, but still judged a namesake that had lost two uplinks. A false reading is worse than a held one, so we went back.
 
 **Open.** A namesake that sends more often has each uplink judged that follows its own last one (`test_a_namesake_that_sends_twice_as_often_has_no_record_judged`).
 Holding it until the other has paused would also hold a stand-in for weeks, after one uplink from a device on the repair bench.
 
-**Test.** `test_a_device_that_comes_back_after_its_stand_in_is_read_at_once` and `test_a_stand_in_that_serves_a_second_time_is_read_at_once`.
+**Test.** `test_a_device_that_comes_back_after_its_stand_in_is_read_at_once`.

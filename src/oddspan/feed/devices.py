@@ -6,12 +6,9 @@ round would take the nearer record of either. So their records are held, and the
 
 from collections import defaultdict
 from collections.abc import Container
-from typing import Final, NamedTuple
+from typing import NamedTuple
 
 from oddspan.feed.spool import FeedSpool
-
-PAUSE: Final = 2.5
-"""In a device's last intervals, and in rounds. One lost uplink is no pause."""
 
 
 class _Span(NamedTuple):
@@ -26,8 +23,8 @@ class _Span(NamedTuple):
 class Devices:
     """Call `save` in each transaction."""
 
-    def __init__(self, spool: FeedSpool, round_us: float) -> None:
-        self._db, self._round_us = spool.db, round_us
+    def __init__(self, spool: FeedSpool) -> None:
+        self._db = spool.db
         self._spans = defaultdict[str, dict[str, _Span]](dict)
         self._unsaved: set[tuple[str, str]] = set()
         for sensor, device, *times in self._db.execute("SELECT * FROM devices"):
@@ -36,13 +33,10 @@ class Devices:
     def namesake(self, sensor: str, device: str, time_us: int, ignored: Container[str]) -> str | None:
         """Notes a record. Returns another device that has fed its sensor since this one's last record.
 
-        One that has sent several since has stood in, if it began only then, or if this one has paused.
+        One that began after that record, and has sent several, may have stood in during a repair.
         """
         spans = self._spans[sensor]
         first_us, before_us, last_us = spans.get(device) or (time_us,) * 3
-        interval_us = last_us - before_us
-        has_paused = time_us - last_us > PAUSE * interval_us > 0
-        was_away = time_us - last_us > PAUSE * self._round_us
         if time_us > last_us:
             before_us, last_us = last_us, time_us
         spans[device] = _Span(min(first_us, time_us), before_us, last_us)
@@ -51,8 +45,7 @@ class Devices:
             is_in_turn = (
                 other != device and span.first_us < time_us and span.last_us >= min(before_us, time_us)
             )
-            began_us = span.before_us if has_paused else span.first_us
-            stood_in = was_away and before_us < began_us < span.last_us < time_us
+            stood_in = before_us < span.first_us < span.last_us < time_us
             if is_in_turn and not stood_in and other not in ignored:
                 return other
         return None

@@ -127,8 +127,7 @@ class PieceReader:
         self._pins = Pins(spool, roster, wiring, shares_warmth)
         self._heads = Heads(spool, self._pins, roster)
         self._intake = RowIntake(intervals, roster, notices)
-        self._loggers, self._autumn = Loggers(spool), AutumnHours(spool)
-        self._devices = Devices(spool, roster.site.round_seconds * SECOND_US)
+        self._loggers, self._autumn, self._devices = Loggers(spool), AutumnHours(spool), Devices(spool)
         self._rows: dict[int, tuple[Declaration, RecordRows]] = {}
         """By the id of their declaration, which cannot be hashed."""
         self._tidy_s = 0.0
