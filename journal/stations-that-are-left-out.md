@@ -73,4 +73,7 @@ No rule can tell that disk from the right one, and the runbook says that it must
 At first that found neither loss when its fix was taken back. A running copy told the returning station of the waiver, and its beats were too prompt to lose the race for a new log.
 Half of the seeds now have no copy, and the copy is slow. It then found the first loss in 1 of 40 seeds, and the second in 6 of 64.
 
+On the log's code of 7e24f4bd it ran 4,626 fresh seeds, and found nothing. Five earlier versions ran 5,384 more. None of those changed a round, and four ended without recovering, for
+[two](bugs/new-station-counted-as-a-second-loss.md) [causes](bugs/old-copy-stopped-a-new-log.md) that are now fixed.
+
 That simulation damages no files, has no feed, and does not check stale answers.

@@ -9,7 +9,7 @@
 **The fix.** It counts only once every other station has shown that it has none. At first it counted if no station had shown one within 3 s. A station that started before
 the one with the new log then took the old log, and nothing was saved until both were emptied.
 
-That was only half of it, as the simulated operator showed in 2 of 2,058 seeds. A copy from an earlier restore has the same log, but another lineage. An empty station chose the log by a station's beat,
+That was only half of it, as the simulated operator showed in 2 of 2,154 seeds. A copy from an earlier restore has the same log, but another lineage. An empty station chose the log by a station's beat,
 and then took the lineage from whichever beat came next. It now takes both at once.
 
 **An option that lost.** Such a station could drop the copy's log when a station shows another. But it would delete records by itself, and the copy might be gone by then.
