@@ -143,6 +143,6 @@ class Finish(Struct, frozen=True, tag="finish"):
     plan: bytes
     """The query to answer unasked from the next round on. Changing it costs radio bytes."""
     unreached: list[tuple[int, int]] | None = None
-    """The sensors in and around its mesh that no gateway covered: rising ranges, each without its stop."""
+    """The sensors in and around its meshes that no gateway covered: rising ranges, each without its stop."""
     mandate: Mandate | None = None
     wanted: Wants = {}

@@ -103,6 +103,10 @@ class Deputies:
         current = deposit is not None and self._answered[deposit.gateway][1].deposited == deposit.round
         return Holding(deposit, own[0] if own else -1, current)
 
+    def adopted_by(self, row: int) -> list[int]:
+        """The meshes that it has last named for that gateway."""
+        return self._named[1].get(row, [])
+
     def instruct(self, words: list[Word], site: Site, up: Set[int]) -> list[Word]:
         """Adds a Mandate to each Finish for a gateway that takes one."""
         if not self._answered:

@@ -1,5 +1,6 @@
 """What a station works out from its site and its cluster file before the first round."""
 
+from collections.abc import Callable
 from dataclasses import replace
 
 import numpy as np
@@ -39,7 +40,14 @@ def settings_for(site: Site, protocol: Protocol) -> Settings:
     )
 
 
-def conductor_for(site: Site, settings: Settings, lockstep: bool) -> Conductor:
+def conductor_for(
+    site: Site, settings: Settings, lockstep: bool, adopted: Callable[[int], list[int]] = lambda gateway: []
+) -> Conductor:
+    """`adopted` gives the absent gateways whose meshes a gateway serves."""
+
+    def neighbours(gateway: int) -> list[int]:
+        return [row for own in (gateway, *adopted(gateway)) for row in (own, *site.neighbour_gateways(own))]
+
     channels = queries_of(site)
     # The classic scheme had no watch list, so paying for one would be unfair to it.
     watcher = None if settings.protocol == "classic" else Watcher(site.side())
@@ -55,7 +63,7 @@ def conductor_for(site: Site, settings: Settings, lockstep: bool) -> Conductor:
         site.gateways,
         settings,
         lockstep,
-        site.neighbour_gateways,
+        neighbours,
         watcher,
         site.order,
         lambda sensor: site.capacity_mah(sensor) * UC_PER_MAH,

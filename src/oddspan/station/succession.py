@@ -34,7 +34,7 @@ class Succession:
         """The latest slot in which an Answer was sent."""
         self._history, self._settings, self._lockstep = history, settings, lockstep
         self._site = history.sites[0]
-        self._conductor = conductor_for(self._site, settings, lockstep)
+        self._conductor = conductor_for(self._site, settings, lockstep, self._adopted)
         self._up = set(range(self._site.gateways))
         self.deputies = Deputies()
         self._lead: int | None = None
@@ -170,6 +170,9 @@ class Succession:
         number = self._conductor.round
         return max((revision for revision, first in self._firsts().items() if first <= number), default=0)
 
+    def _adopted(self, gateway: int) -> list[int]:
+        return self.deputies.adopted_by(gateway)
+
     def _has(self, gateway: int) -> bool:
         site = self._site
         return gateway < site.gateways and bool(site.in_use([site.sensors + gateway])[0])
@@ -177,7 +180,7 @@ class Succession:
     def _hand_over(self, revision: int, number: int) -> None:
         before = self._conductor.watcher if revision > self._site.revision else None
         self._site, slack_slots = self._history.sites[revision], self._conductor.slack_slots
-        self._conductor = conductor_for(self._site, self._settings, self._lockstep)
+        self._conductor = conductor_for(self._site, self._settings, self._lockstep, self._adopted)
         self.leave_slack(slack_slots)
         if before and self._conductor.watcher:
             self._conductor.watcher.succeed(before)
