@@ -234,7 +234,7 @@ class ServedSensors:
         self._informed, ledger = number, self.shifts.ledger
         if mandate.lacking:
             self._depositor.forget()
-        answered = {row for row, sensors in self._meshes.items() if not heard.isdisjoint(sensors)}
+        answered = {row: count for row, sensors in self._meshes.items() if (count := len(heard & sensors))}
         self._adopted_meshes.review(number, mandate.adopted_meshes, ledger.adopted_meshes, answered)
         lacks = (2 * len(heard & self._meshes[row]) < len(self._meshes[row]) for row in ledger.adopted_meshes)
         unturned = len(self.unturned(absent))
