@@ -469,6 +469,7 @@ class Shifts:
             overdue = max(0, number - coming.name[1] - self._lead)
             bearable = min(self._ailing) / _BEARABLE_PART + overdue * size / _OVERDUE_PART
             ripe = most_heard or ((resurveyed or self.cuts.found > ledger.current.start) and overdue > 0)
+            ripe |= bool(ledger.strays)  # They take their routes at once, and need the trunk.
             ripe &= guests * _STRAINED_PART <= size or not resurveyed or overdue > _HOSTING_ROUNDS
             ripe &= len(self._gone(number - AWAY_ROUNDS, missing)) * _STRAINED_PART <= size
             # All meshes' starts fall together, or so far apart that a deputy has time to graft each.

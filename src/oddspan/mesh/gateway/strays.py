@@ -34,6 +34,11 @@ def left(shifts: Shifts) -> set[int]:
     return {node for node, sendings in shifts.ledger.strays.items() if sendings < _MOST_SENDINGS}
 
 
+def sought(shifts: Shifts) -> set[int]:
+    """Those that have been sent their routes. Until the schedule starts, only the fallback brings them."""
+    return {node for node in left(shifts) if shifts.ledger.strays[node]}
+
+
 def due(shifts: Shifts) -> set[int]:
     """Before its parent has its route, a stray could only crowd the fallback."""
     routes = shifts.latest.routes
