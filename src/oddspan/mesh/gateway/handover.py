@@ -99,6 +99,13 @@ def recall(ledger: GatewayFlash, sensors: Set[int], number: int) -> None:
         ledger.heirs.update([node] if route.cluster else ())
 
 
+def spell_out(ledger: GatewayFlash, node: int) -> None:
+    """Its mend goes whole from now on. A sensor that holds another route cannot use a part of one."""
+    if node in ledger.unmended:
+        ledger.recast.pop(node, None)
+        ledger.heirs.update([node] if ledger.current.routes[node].cluster else ())
+
+
 def regraft(
     shifts: Shifts,
     gateways: Collection[int],

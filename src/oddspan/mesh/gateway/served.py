@@ -181,6 +181,7 @@ class ServedSensors:
         hops = self._stalls.find(ledger.current.routes, heard, age < _RUSHED_ROUNDS)
         for child, parent in hops:
             self.shunned.add(child)
+            handover.spell_out(ledger, child)
             shifts.estimates.note_cut(shifts.graph.edges_to(parent, [child]))
             shifts.tries = shifts.estimates.tries()
         return bool(hops)
