@@ -2,9 +2,6 @@
 
 import pytest
 
-from harness.chance import rated
-from harness.known import known_issue, symptom
-from harness.log.stations import BrokenPromise
 from harness.soak.simulation import simulate
 
 SEEDS = {
@@ -23,8 +20,7 @@ def test_the_last_of_five_gateways_serves_a_whole_ring_after_other_faults():
     assert simulate(22, odd=True).faults["dead_gateways"]
 
 
-@known_issue("the gateway sends its letters by other ways, whose last links have died")
-@rated("seed", [5], further=range(6, 12))
+@pytest.mark.parametrize("seed", [5, 7])
 def test_a_hub_that_hears_only_its_gateway_gets_its_letter(seed):
-    with symptom(BrokenPromise, "not complete 60 after new zeros"):
-        simulate(5, odd=True, radio_seed=seed)
+    """The census has found their link dead, and all the hub's other links have died since."""
+    assert simulate(5, odd=True, radio_seed=seed).letter_rounds

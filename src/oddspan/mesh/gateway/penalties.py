@@ -16,6 +16,7 @@ _MEMORY: Final = 0.99
 """The part of that penalty which is left after a round."""
 _UNPROVEN_HOPS: Final = 20
 _VOUCHED_ROUNDS: Final = 200
+_SPELL_ROUNDS: Final = LATEST_ROUNDS // 2
 
 
 class Penalties:
@@ -26,9 +27,11 @@ class Penalties:
         """For how many more rounds each edge is vouched for, as a lifeline or by a census."""
         self._behind: dict[int, int] = {}
         """In how many rounds each sensor has been heard without its letter."""
+        self._near: Container[int] = ()
 
-    def note_behind(self, sensors: Iterable[int], missing: Container[int]) -> None:
-        """Call this once in each round."""
+    def note_behind(self, sensors: Iterable[int], missing: Container[int], near: Container[int] = ()) -> None:
+        """Call this once in each round. `near` are those that the gateway has just heard itself."""
+        self._near = near
         unheard = {node: rounds for node, rounds in self._behind.items() if node in missing}
         self._behind = unheard | {node: self._behind.get(node, 0) + 1 for node in sensors}
 
@@ -61,13 +64,18 @@ class Penalties:
 
         To try its others in turn would take six rounds for each, and what has cut one has often cut most.
         If its letter is overdue, each report counts against them all, until any way round is cheaper.
+        And if the gateway hears it, their own link gets every other spell, whatever was once known of that.
         """
         graph = self._graph
         if not (is_hard := self.is_hard).any():
             return self.blocked
         overdue = [node for node, rounds in self._behind.items() if rounds > LATEST_ROUNDS]
         doubt = (self._by_receiver * np.isin(graph.nodes, overdue)).clip(_UNPROVEN_HOPS)[graph.heads]
-        return self.blocked + np.where(is_hard[graph.heads] & ~self._proven(routes), doubt, 0)
+        hops = self.blocked + np.where(is_hard[graph.heads] & ~self._proven(routes), doubt, 0)
+        near = [
+            node for node in overdue if node in self._near and not self._behind[node] // _SPELL_ROUNDS % 2
+        ]
+        return np.where(np.isin(graph.nodes, near)[graph.heads] & (graph.tails != graph.root), np.inf, hops)
 
     def _proven(self, routes: Mapping[int, Route]) -> NDArray[np.bool_]:
         """By edge: whether it joins a sensor to its parent, or is vouched for, and takes parcels."""
