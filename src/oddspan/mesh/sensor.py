@@ -448,6 +448,12 @@ class Sensor:
     def _fallback_cells(self, sweeps: int) -> Sequence[int]:
         return self._sweeper.cells(self.held.fallback.rank, sweeps)
 
+    def _chance_cells(self) -> list[int]:
+        """Those of a detour or the downlink that a late sweep meets. A load is acknowledged there too."""
+        route, rank = self.held.route, self.held.fallback.rank
+        own = () if route.role else (*route.watches, *self._forwarder.own_slots(rank))
+        return sorted({*self._sweeper.comb(rank)}.intersection(own)) if own else []
+
     def _fall_back(self, listens: bool) -> Steps[bool]:
         link, carrier, (rank, _, planned) = self.link, self._carrier, self.held.fallback
         messages, sweeps = [], self.held.route.sweeps * listens
@@ -456,7 +462,8 @@ class Sensor:
         if not carrier.cargo:  # Readings go first.
             self._forwarder.retry_in_fallback()
             opened = min(sweeps, self._sweeper.sweeps(self.held.route))
-            if not (messages := (yield from link.receive(self._fallback_cells(opened)))):
+            messages = yield from link.receive(self._fallback_cells(opened))
+            if not (messages := messages or (yield from link.receive(self._chance_cells()))):
                 return False
         ways = [self._helper, *planned] if self._helper else list(planned)
         contacts = contacts_to_try(self.held.contacts, link.round) if self._missed >= SEARCH_ROUNDS else []

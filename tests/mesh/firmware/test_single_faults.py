@@ -191,7 +191,6 @@ def test_a_relay_that_its_trunk_has_forgotten_keeps_the_clock_of_long_rounds_by_
         assert not any(lost(site))
 
 
-@known_issue("it has left the fallback, and keeps only the notes of such a load")
 def test_a_reading_that_a_sensor_takes_after_its_fallback_goes_on(tmp_path, hops):
     """A late sweep can meet a cell that it keeps for the downlink or for a detour. Here each one does."""
     site = write_site(tmp_path, random_readings(2, 8), [(0, 1), (0, 2)], loss=0)
@@ -208,8 +207,7 @@ def test_a_reading_that_a_sensor_takes_after_its_fallback_goes_on(tmp_path, hops
     ):
         lacked = lost(site, *outage)[6]
     assert (6, 1, {1}) in hops
-    with symptom():
-        assert not lacked
+    assert not lacked
 
 
 @pytest.fixture(scope="module")

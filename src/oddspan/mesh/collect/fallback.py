@@ -153,9 +153,10 @@ class Sweeper:
             return timetable.fallback_cells(
                 rank, MOST_SWEEPS if sweeps and self._link.round <= self._warned else sweeps
             )
-        return self._comb(rank)
+        return self.comb(rank)
 
-    def _comb(self, rank: int) -> list[int]:
+    def comb(self, rank: int) -> list[int]:
+        """All the cells in which a sender may try it."""
         timetable = self._link.timetable
         step = max(1, timetable.fallback.period // _BUSY_CELLS)
         extra = range(0, min(timetable.fallback.period, step * _BUSY_CELLS), step)
@@ -335,7 +336,7 @@ class Sweeper:
         if calm and not is_busy:  # Only these are sure to be open.
             return calm[0]
         if failures % 2 or (is_busy and not failures):
-            cells = [each for each in self._comb(way.rank) if each >= link.now][:3]
+            cells = [each for each in self.comb(way.rank) if each >= link.now][:3]
         else:
             cells = [each for each in timetable.fallback_cells(way.rank, MOST_SWEEPS) if each >= link.now]
             cells = cells[: 1 + (failures > 0)]
