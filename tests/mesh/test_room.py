@@ -66,13 +66,14 @@ def test_one_gateway_serves_the_small_meshes_of_five_dead_ones(tmp_path):
     assert with_one_gateway_left(in_a_file(tmp_path, 6, 6, 30))[-1].status == "complete"
 
 
-@known_issue("a node so far down awaits its call during the beacons, so it cannot wake the next")
+@known_issue("the deputy sends its mends so far down only now and then")
 @rated("seed", [0], further=range(1, 8))
 def test_a_deputy_wakes_a_sensor_that_rests_120_hops_away(tmp_path, seed):
-    last = with_one_gateway_left(in_a_file(tmp_path, 40, 4, 36), seed)[-1]
-    assert last.covered > 120
+    decisions = with_one_gateway_left(in_a_file(tmp_path, 40, 4, 50), seed)
+    assert decisions[35].covered > 120
+    assert decisions[-1].status == "complete"
     with symptom():
-        assert last.status == "complete"
+        assert decisions[35].status == "complete"
 
 
 def test_a_hub_takes_all_the_gauges_of_a_dead_one(tmp_path):

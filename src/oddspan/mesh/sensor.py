@@ -426,8 +426,11 @@ class Sensor:
             stays, link.tasks = False, (*link.tasks, Probing(link))
         cell = link.timetable.downlink_cell(min(held.depth, held.fallback.rank))
         early = link.timetable.downlink - link.timetable.train_slots
-        free = link.timetable.trains - link.timetable.train_slots if stays else cell if calm else early
-        call = yield from relay.serve_calls(lead, 0 if forsaken else free - 2)
+        trains = link.timetable.trains - link.timetable.train_slots
+        free = trains if stays else cell if calm else early
+        # Whoever needs its invites has no other way back, and nobody could answer so late a call.
+        latest = trains if self._invites else link.timetable.busy_slots
+        call = yield from relay.serve_calls(lead, 0 if forsaken else free - 2, latest)
         self._sweeper.note_caller(relay.caller if call and not call.rest else None)
         self._heed(call.notice if call else None)
         if call and call.summons:
@@ -520,6 +523,8 @@ class Sensor:
     def _upkeep(self) -> Steps[None]:
         """The end of the round: the downlink or the census, and beacons."""
         link, state = self.link, self.standing.state
+        # One whose reports are taken has the time, and can give it.
+        scans = state in SCANNING and not (self._invites and self.standing.is_still_serving)
         self._open_downlink()
         if link.in_census and state is not SensorState.LOST:
             report_round = last_census(link.round, link.census) + CENSUS_ROUNDS + self.held.links.turn
@@ -532,13 +537,11 @@ class Sensor:
             yield from beacons.wake_up(link, self.held.fallback.rank, self._waking_error)
         if state is SensorState.LOST and beacons.has_drifted(link):
             self.standing.note(Outcome.DRIFTED)
-        elif state in SCANNING and (
-            beacon := (yield from beacons.scan_in_time(link, self.held.fallback.ways))
-        ):
+        elif scans and (beacon := (yield from beacons.scan_in_time(link, self.held.fallback.ways))):
             yield from self._wake(beacon)
         if self._forwarder.is_open:
             yield from self._finish_downlink()
-        if state not in SCANNING:
+        if not scans:
             yield from self._send_beacons()
 
     def _send_beacons(self) -> Steps[None]:

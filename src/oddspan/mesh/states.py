@@ -88,6 +88,10 @@ class SensorStateMachine:
         self._run = 0
         """Rounds in this state with the last outcome."""
 
+    @property
+    def is_still_serving(self) -> bool:
+        return self._outcome is Outcome.STILL_SERVING
+
     def note(self, outcome: Outcome) -> None:
         self._run = self._run + 1 if outcome is self._outcome else 1
         self._outcome = outcome

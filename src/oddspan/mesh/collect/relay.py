@@ -344,15 +344,16 @@ class Relay:
         """The gateway then lacks nobody, or has stopped waiting for the fallback."""
         return self._call is not None
 
-    def serve_calls(self, lead: int, free: int) -> Steps[Call | None]:
+    def serve_calls(self, lead: int, free: int, latest: int) -> Steps[Call | None]:
         """Until the final one. Returns the last that came.
 
-        Unless a pass is under way, it gives up by the slot `free`.
+        Unless a pass is under way, it gives up by the slot `free`, or by `latest` if a call is due later.
         """
         link, timetable = self._link, self._link.timetable
         soon = SLOW_BEAT * timetable.beat * _LEAST_BEATS
         self._due = start = self._due or timetable.fallback_end(self._route.sweeps)
         until = max(free, max(link.now, start + lead) + soon)  # A call with a plan is as slow as a report.
+        until = min(until, latest)
         if not self._route.role:
             until = min(until, max(start, link.now) + timetable.busy_slots // _CARRIER_PATIENCE_PART)
         if self._offers not in link.tasks:
