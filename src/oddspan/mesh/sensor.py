@@ -517,7 +517,7 @@ class Sensor:
         if self._census and link.round == self._report_round:
             notes[Topic.CENSUS, link.node] = self._census.report()
         if route.role and self._carrier.relay.detoured:
-            notes[Topic.DETOURED, link.node] = b""
+            notes[Topic.DETOURED, link.node] = bytes(self._carrier.relay.skipped)
         return notes
 
     def _upkeep(self) -> Steps[None]:

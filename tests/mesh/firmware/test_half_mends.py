@@ -5,8 +5,9 @@ from unittest.mock import patch
 import pytest
 
 from harness.mesh.trunks import SENSORS, cut, installed, long_strip, no_new_schedule, schedule_of
-from harness.scenes import played
+from harness.scenes import played, power
 from harness.sites import random_site
+from oddspan.mesh.collect.relay import Relay
 from oddspan.mesh.sensor import Sensor
 
 
@@ -48,6 +49,33 @@ def test_a_hop_that_works_by_a_detour_stays_whole_while_some_get_no_mend(tmp_pat
     assert firmware[child].held.route.role.parent != parent
     role = schedule_of(firmware).routes[parent].role
     assert not role or child not in dict(role.children)
+
+
+@pytest.mark.parametrize("place", [1, 2])
+def test_a_child_that_gets_past_its_dead_parent_is_moved_only_once_its_new_way_is_there(
+    tmp_path, firmware, place
+):
+    """Its report would else end at a relay that has no detours yet, and the whole mesh may be behind it."""
+    site, mend, parents, refused = long_strip(tmp_path, 18), Sensor._mend, [], set()
+    child, parent = hop(site, place)
+
+    def choosy(sensor, route, *more):
+        if sensor.link.round <= 10 and route.role and not sensor.held.route.role:
+            refused.add(sensor.link.node)
+        else:
+            mend(sensor, route, *more)
+
+    # On the installer's schedule a report would take the fallback first.
+    with no_new_schedule(), patch.object(Sensor, "_mend", choosy), patch.object(Relay, "_is_measured", True):
+        played(
+            site,
+            *power(site, [parent], 5, 0, "off"),
+            on_decision=lambda _: parents.append(firmware[child].held.route.role.parent),
+        )
+    assert refused
+    assert set(parents[:11]) == {parent}
+    assert parents[-1] != parent
+    assert awaited(firmware, child)
 
 
 def test_a_hop_keeps_its_detours_until_its_sender_has_been_moved(tmp_path, firmware):

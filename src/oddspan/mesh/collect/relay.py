@@ -98,6 +98,7 @@ class Relay:
         "eager",
         "members",
         "plan",
+        "skipped",
         "stretch",
     )
 
@@ -111,6 +112,8 @@ class Relay:
         """Its last standing pass ended before its long notes could follow. They ride with the next report."""
         self.detoured = False
         """Whether its parent never answered its last standing report directly."""
+        self.skipped = False
+        """Whether a detour has taken that to the node beyond."""
         self.absent: dict[int, int] = {}
         """For how many rounds each child on the trunk has been."""
         self._lapses: dict[int, float] = {}
@@ -301,7 +304,7 @@ class Relay:
             if is_dead and all(map(link.has_heard, self._beyond(node))):
                 self._late.pop(node, None)
         self._cargo.reports = self.members.answer(self.plan, self._cargo.reports)
-        self.detoured = False
+        self.detoured = self.skipped = False
         if taken := (yield from self._send_up(turn)):
             self._reported = role.parent, link.round + 1
             last = link.timetable.last_call if overlong else link.timetable.downlink
@@ -502,6 +505,7 @@ class Relay:
         if taken and not self._asked and (not sent.takers or turn.to in sent.takers):
             self._taker = turn.to if self._route.cluster or self.is_fed else None
         self.detoured |= bool(load.reports and sent.starts) and not (load.call or sent.answered)
+        self.skipped |= bool(load.reports and sent.takers - {turn.to}) and not load.call
         self.unpack((yield from link.receive(())))
         return taken or (has_given_way and (yield from self._send_up(turn)))
 

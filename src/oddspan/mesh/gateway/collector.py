@@ -137,6 +137,11 @@ class Collector:
     def detoured(self) -> set[int]:
         return {node for topic, node in self.cargo.notes if topic == Topic.DETOURED}
 
+    @property
+    def skipping(self) -> set[int]:
+        """Those of them whose detours have got past their parents. Their notes have a byte."""
+        return {node for node in self.detoured if self.cargo.notes[Topic.DETOURED, node]}
+
     def has_heard(self, node: int) -> bool:
         """Directly, in this round."""
         return self.has_heard_in_cells(node) or self._link.has_heard(node)

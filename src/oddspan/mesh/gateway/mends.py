@@ -76,10 +76,14 @@ class Mends:
         number: int,
         reports: list[Report],
         detoured: Set[int],
+        skipping: Set[int],
         absent: Mapping[int, int],
         traffic: Traffic,
     ) -> None:
-        """`reports` are of the standing pass, and `absent` says since when each missing sensor has been."""
+        """`reports` are of the standing pass, and `absent` says since when each missing sensor has been.
+
+        The reports of the `skipping` come as strays, like those that the fallback brings, but by detours.
+        """
         self._round = number
         if any(self._shifts.has_lost(each.label.schedule) for each in reports):
             self._superseded = True
@@ -89,7 +93,7 @@ class Mends:
         through = self._aggregators.of(each for each in reports if each.stray is None)
         sound = set(repairs.tidy(roles, [self._gateway, *through]))
         dead = self._dead_aggregators(roles, absent)
-        self._mend_breaks(reports, detoured, sound, self._unexplained(absent))
+        self._mend_breaks(reports, detoured, skipping, sound, self._unexplained(absent))
         for node in dead:
             self._replace(node, sound, absent)
         self._advance(absent)
@@ -198,6 +202,7 @@ class Mends:
         self,
         reports: list[Report],
         detoured: Set[int],
+        skipping: Set[int],
         sound: Set[int],
         absent: Mapping[int, int],
     ) -> None:
@@ -218,7 +223,8 @@ class Mends:
         # Many hops seem to break in a storm, which is when the downlink can least bear their mends.
         issued = (self._routes[node].issued for node in shifts.ledger.unmended & roles.keys() - absent.keys())
         is_free = all(each + 2 * _SETTLING_ROUNDS <= self._round for each in issued)
-        cut, self._cut = self._cut & (off_trunk | silent), off_trunk | silent
+        wayless = off_trunk - skipping | silent
+        cut, self._cut = self._cut & wayless, wayless
         for node in sorted(self._broken.keys() & positions.keys() - self._aggregators.mourned.keys()):
             lasted, role = self._round + 1 - self._broken[node], self._routes[node].role
             patience = _FADE_ROUNDS if shifts.ledger.measured else _BREAK_ROUNDS
