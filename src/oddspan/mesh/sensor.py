@@ -13,7 +13,7 @@ from oddspan.mesh.collect.cargo import Cargo, Notes, Topic
 from oddspan.mesh.collect.carrier import Carrier
 from oddspan.mesh.collect.child import CellReceipt
 from oddspan.mesh.collect.fallback import Sweeper
-from oddspan.mesh.collect.lifelines import SEARCH_ROUNDS, contacts_to_try
+from oddspan.mesh.collect.lifelines import SEARCH_ROUNDS, contacts_to_try, gives_way
 from oddspan.mesh.collect.reports import FIRST_PLAN, UNASKED, Question
 from oddspan.mesh.collect.seats import Seats
 from oddspan.mesh.collect.trunk import call_due
@@ -469,6 +469,8 @@ class Sensor:
             if not (messages := messages or (yield from link.receive(self._chance_cells()))):
                 return False
         ways = [self._helper, *planned] if self._helper else list(planned)
+        if gives_way(link.node, link.round, self._missed) and not carrier.cargo.reports:
+            return False
         contacts = contacts_to_try(self.held.contacts, link.round) if self._missed >= SEARCH_ROUNDS else []
         known = {way.node for way in ways}
         contacts = [way for way in contacts if way.node not in known]

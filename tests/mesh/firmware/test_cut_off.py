@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 
 from harness.mesh.trunks import SENSORS, cut, installed, long_strip, schedule_of
-from harness.scenes import played, power, unreached
-from harness.sites import random_site
+from harness.scenes import event, played, power, unreached
+from harness.sites import random_readings, random_site, write_site
 from oddspan.mesh.gateway.shifts import GatewayFlash, Schedule, Shifts
 from oddspan.mesh.planner import schedule
 from oddspan.mesh.planner.graph import Graph
@@ -63,3 +63,14 @@ def test_a_branch_with_no_way_out_goes_to_rest_and_so_looks_for_invites(tmp_path
     events = [cut(site, 30, a, b) for a in range(3, 6) for b in range(6, a + 4)]
     played(site, *events, seed=seed)
     assert {firmware[node].standing.state for node in range(6, 15)} == {SensorState.LOST}
+
+
+@pytest.mark.parametrize("gauges", [4, 8])
+def test_sensors_that_search_alike_do_not_collide_for_ever(tmp_path, gauges):
+    """They all lose their parent, and of two other hubs the same one is left to them."""
+    gateway = 3 + gauges
+    links = [(hub, gateway, 0.01) for hub in range(3)]
+    links += [(hub, gauge, 0.85 if hub else 0.01) for hub in range(3) for gauge in range(3, gateway)]
+    site = write_site(tmp_path, random_readings(gateway, 120), links)
+    changes = (event(site, 20, 0, "link_loss", a, b, float(a != 1)) for a, b, _ in links[3:])
+    assert played(site, *changes).decisions[-1].status == "complete"
