@@ -47,3 +47,19 @@ So the changes that stayed show no sure gain in a sag, and the target of 0.98 is
 Two seeds cannot rank designs here. The last column still has two changes to the gateway's waiting and asking, which were [taken back later](time-for-the-verdict.md).
 
 `hot` was stopped after 572 and 548 rounds at ad86d4d2, of which 0 and 2 were not exact after round 0. That is no better than before, and too few to say more.
+
+## Two days of `field` at ad86d4d2
+These finished later. That commit still had [the rules for weakening links](weather.md) and the two changes that were taken back. Charges are µC a round.
+
+| seed | | coverage | years | worst | the gateway's six neighbours | 20 worst |
+|---|---|---|---|---|---|---|
+| 21101 | 4a966edf | 0.99996 | 7.49 | 915 | 812 | 703 |
+| | ad86d4d2 | 0.99993 | 6.95 | 986 | 831 | 732 |
+| 21102 | 4a966edf | 0.99979 | 7.18 | 954 | 815 | 718 |
+| | ad86d4d2 | 0.99924 | 7.17 | 956 | 817 | 714 |
+
+**The lost coverage is two rounds.** They covered 2 and 3 sensors, just after [a neighbour of the gateway had died](bugs/half-a-mend-lost-the-whole-mesh.md). Those 11,900 readings are more than the whole difference of 9,500.
+
+**Rarer routes for the dead lost nobody.** I looked at the fewest unreached sensors in each of twelve spells of an hour, and they were the same before and after, on both seeds. A sensor that is heard again gets its route at once.
+
+**The shorter life is not explained.** The worst-off is the same neighbour of the gateway in both runs, and senses vibration. It paid 8% more, and all six together 2% more. A run keeps only each sensor's total, so that cannot be traced without playing the day again.
