@@ -63,3 +63,12 @@ These finished later. That commit still had [the rules for weakening links](weat
 **Rarer routes for the dead lost nobody.** I looked at the fewest unreached sensors in each of twelve spells of an hour, and they were the same before and after, on both seeds. A sensor that is heard again gets its route at once.
 
 **The shorter life is not explained.** The worst-off is the same neighbour of the gateway in both runs, and senses vibration. It paid 8% more, and all six together 2% more. A run keeps only each sensor's total, so that cannot be traced without playing the day again.
+
+Two fresh seeds were then played at 4a966edf and at e341a6eb. Each cell is before and after.
+
+| seed | coverage | years | the gateway's six neighbours | 20 worst |
+|---|---|---|---|---|
+| 31101 | 0.99927; 0.99982 | 7.12; 6.52 | 802; 877 | 703; 718 |
+| 31102 | 0.99985; 0.99989 | 6.45; 6.61 | 891; 890 | 738; 737 |
+
+So two seeds of four lost half a year, and the mean went from 7.06 to 6.81. One commit's seeds differ by a year, so that may be chance. The changes for speed have not lengthened the life of `field`.

@@ -10,7 +10,10 @@ If a relay of the new way then lacked its mend, the report ended at the relay be
 
 **How it was shown.** The same site was played to round 110 and forked, and the same neighbour was killed in round 111. The mends left in round 116.
 With the second relay's mend held back, round 117 covered 12 sensors. With the first relay's or with all held back, nothing was lost, since the child's own fallback served.
-The day itself was not played again, so that its two rounds had this cause rests on their timing. The round of seed 5101 came just after a death, and may have another.
+The day itself was not played again, so that its two rounds had this cause rests on their timing.
+
+**Still open.** The round of seed 5101 was that of a death itself, and so was one of seed 31101 that covered two sensors. This fix cannot help those.
+They are probably the known issue of an aggregator that dies between two passes, which on `field` can be the whole mesh. Neither was traced.
 
 **Fix.** A sensor's note that it has used a detour also says if that led past its parent. The gateway then treats the hop as one that works.
 
