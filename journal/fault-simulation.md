@@ -285,3 +285,25 @@ The processes shared out the seeds and went at different speeds, so the ranges h
 The one failure was [a relay that lost the clock](bugs/forgotten-relay-lost-the-clock.md). Only the second pair checked that [no name is given twice](names-of-lives.md). A rule for even links was taken out of the planner after 76aff117.
 
 A profile of one seed gave half of the time to the mesh, a fifth to the conductors and a sixth to the replicas. So no one change would make the run much cheaper.
+
+### The runs after the fixes for deputies
+The bar of 50,000 faulted rounds is missed, for want of CPU. These ran on the final firmware of [those fixes](bugs/strays-were-given-up-halfway.md). A faulted round is here any of a seed's stormy rounds. No seed with `--bridges` was finished on it.
+
+| options | seeds | faulted rounds | wrong | not whole | CPU, s |
+|---|---|---|---|---|---|
+| None, and `--revisions 2`, in turn | 49, from 8300000, 8300100 and 8300200 | 2,432 | 0 | 0 | 1,068 |
+| `--odd` | 30, from 8400000 and 8400100 | 1,397 | 0 | 4 | 1,181 |
+
+Two more seeds [crashed a host](bugs/a-retirement-hid-a-move-from-a-lagging-host.md), which was fixed. They were not played again. Seeds that were under way when a process was stopped are not counted, which favours the quick ones.
+
+All four that did not end whole are among the 10 girders: 8400108, 8400117, 8400119 and 8400124. They were not traced. In 8100021, an earlier one, dozens of gauges without seats jammed the fallback, and no new schedule started in 150 rounds.
+Before these fixes, six seeds from 8100000 to 8100022 failed: two rows, a file and three girders.
+
+**What the fixes cost.** These are short runs of `traffic`, without the last fix, for sensors that search alike. Each cell is before and after. No verdict was wrong or inexact.
+
+| seed | coverage | of raw | years | 20 worst, µC |
+|---|---|---|---|---|
+| 83101 | 0.99989; 0.99989 | 13.2%; 13.2% | 5.09; 4.87 | 1,125; 1,159 |
+| 83102 | 0.99990; 0.99991 | 12.9%; 12.9% | 5.92; 5.96 | 1,040; 1,034 |
+
+The runs part in rounds 84 and 24, for a cause that was not traced. So the 3.0% more and the 0.6% less may both be chance.
