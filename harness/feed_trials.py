@@ -406,10 +406,6 @@ class Trial:
             assert not verdict.covered or found - judged, f"a verdict only repeats {sorted(found, key=str)}"
             judged |= found
         excused = self._spares | {each for each in peaks if 1_000_000 < each[1] < 1_100_000}
-        for verdict in (each for each in bench.repeats if each.reason != PEAKS and each.covered == 1):
-            # A second record without peers says no more than its own peak, so the log takes only one of them.
-            own = {(sites[-1].names[n], x.value % (2000 * PER_UNIT)) for n, x in values_of(verdict).items()}
-            excused |= own & peaks
         lost = sorted(
             each for each in self.truth.keys() - judged - excused if self._is_due(*each, revisions)[0]
         )

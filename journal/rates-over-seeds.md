@@ -42,7 +42,7 @@ A figure with * is from that release's marks.
 | `the_mesh_is_whole_again_after_a_gateway_has_been_added` | 2/12 | 2/8 | 1 of 6 |
 | `a_revision_on_a_wrong_survey…` | 1/12 | 1/8 | 1 of 8 |
 | `a_child_that_no_longer_hears_the_gateway…` | 7/96 | 4/32 | 1 of 8 |
-| `a_bridge_that_the_survey_got_wrong…` | 2/24* | 2/24* | 1 of each 6, which is 4 of 24 against 2, and none that lacks half |
+| `a_bridge_that_the_survey_got_wrong…` | 2/24* | 2/24* | [2 of 24](#the-bridge-with-a-wrong-survey-in-its-sixth-round), and none that lacks half |
 | **Known issues, which demand none** | | | |
 | `a_gateways_outage_on_a_wrong_survey…` | 7/40* | 0/40* | 6 of 12, and of each further 14 |
 | `fades_on_a_wrong_survey…` | 3/12 | 3/12* | 7 of 12 |

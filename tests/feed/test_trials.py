@@ -5,6 +5,7 @@ import pytest
 from harness.feed_damage import damage
 from harness.feed_tails import play_tails
 from harness.feed_trials import Trial, trial_of
+from harness.known import known_issue, symptom
 from harness.limit_trials import LimitTrial
 from harness.slices import small_slices
 
@@ -98,6 +99,12 @@ def test_each_record_of_loggers_whose_files_have_one_name_is_judged_once_or_held
 )
 def test_each_record_is_judged_once_or_held_though_every_backlog_takes_many_slices(tmp_path, seed):
     with small_slices(seed):
+        trial_of(seed, tmp_path).play()
+
+
+@known_issue("its verdict has the digest of its own peak, so the log takes it for a repeat")
+def test_a_lone_second_record_is_judged_though_its_peak_was_saved_first(tmp_path):
+    with small_slices(seed := 310000386), symptom(AssertionError, "^1 records were not judged"):
         trial_of(seed, tmp_path).play()
 
 
