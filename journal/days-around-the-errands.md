@@ -36,6 +36,15 @@ These are those days, of ad86d4d2. No verdict was wrong.
 
 On `traffic`, the 20 worst-off sensors pay 3 to 4% less. `field` did worse on both seeds.
 
+Two further days of `field` were played at 4a966edf and at e341a6eb, which has none of the changes that were taken back:
+
+| seed | coverage | years | not exact |
+|---|---|---|---|
+| 31101 | 0.99927, then 0.99982 | 7.12, then 6.52 | 0, then 1 |
+| 31102 | 0.99985, then 0.99989 | 6.45, then 6.61 | 0, then 0 |
+
+So the mean life of the four seeds fell from 7.06 to 6.81 years. Luck moves one day by half a year, so that may be chance, but the errands show no gain on this site.
+
 The sagging bridge is short enough. Cells are coverage from round 0, rounds that were not exact, and the share of raw.
 
 | seed | 4a966edf | with [the rules for weakening links](weather.md) | without them, at 76f3175a |

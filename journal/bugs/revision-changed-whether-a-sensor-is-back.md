@@ -1,6 +1,6 @@
 # Any revision changed whether a sensor is back
 
-**Found by** the trial of many tellings, in seed 774133, and then in two of eight fresh seeds.
+**Found by** the trial of many tellings, in two of eight fresh seeds.
 
 **How it showed.** A hanger stepped by less than the threshold, later failed, and was mended only of that failure. It was `not back`. If some other gauge had been added or retired in between, it was `back`.
 
@@ -12,4 +12,7 @@
 
 **Cost.** None was measured.
 
-**Tests.** `test_a_revision_of_something_else_keeps_the_value_from_before_a_leap`, `test_a_mended_sensor_is_back_though_its_failure_came_late_and_after_a_revision` and `test_an_added_gauge_does_not_change_whether_another_sensor_is_back`.
+**What it did not cure.** Seed 774133 shows the same symptom, and its mark was taken off by mistake. There the added gauge changes three of the channel's nine witnesses. With the first nine kept, the seed passes.
+Keeping them for good is no cure, as a channel that grows would have them all in its oldest part. The mark is back on `test_an_added_gauge_does_not_change_whether_another_sensor_is_back`.
+
+**Tests.** `test_a_revision_of_something_else_keeps_the_value_from_before_a_leap` and `test_a_mended_sensor_is_back_though_its_failure_came_late_and_after_a_revision`.
