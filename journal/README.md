@@ -75,6 +75,7 @@ the code of its own time, and [the manual](../README.md#manual) describes today'
 - [Late and lost branches](lost-branches.md)
 - [Time for the verdict](time-for-the-verdict.md)
 - [Links that sag and wander](weather.md)
+- [Which of the mesh's open issues are physics](arithmetic-of-the-open-limits.md)
 - [Finding the clock after a power cut](planned-rejoining.md)
 - [Taking over from an absent gateway](planned-takeover.md)
 - [A gateway's outage, and finding the time again](resting-without-a-gateway.md)

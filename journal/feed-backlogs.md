@@ -73,6 +73,7 @@ These are CPU times in µs a message, the least and the greatest of four runs of
 | option | why |
 |---|---|
 | A late verdict of peaks ahead of its round, in place of the leap | Not built. The alarms place a late verdict from the future before all others, and its reading would be served twice |
+| Only peeking at a tail, and having the stations page its overload ahead, unsaved | Not built. The log would then be the same in any order of reading, which is where most of this design's bugs came from. But it needs a new message and a new way to page, and the alarm could not be acknowledged until the backlog had ended. It is the design to try if such bugs go on |
 | Judging every ready round between slices | Not built. Two loggers' backlogs would make partial rounds, and twice the verdicts |
 | The shortest queue first, with a queue for each file | Not built. A folder of daily files would be read in the order of their sizes |
 | zlib for the list of a round's columns | Tried. It took 10 ms a round of 60,000 sensors, which was a ninth of judging. Runs of equal steps take under 1 ms |
