@@ -246,6 +246,19 @@ def test_a_namesake_that_keeps_its_pace_is_not_taken_for_a_device_that_is_back(b
     assert {*by_sensor(bench)["H1"]} <= {600, 602, 700} and "both send as H1" in bench.warning
 
 
+@known_issue("a namesake's first pair of uplinks passes for a stand-in's")
+def test_two_namesakes_that_each_send_in_pairs_are_held(begin):
+    bench, logger = begin(at=6, more=UPLINKS.format("chirpstack"), connects=False)
+    for record in range(6):
+        for eui, offset in ("00aa", 0), ("00aa", 0.1), ("00ff", 0.3), ("00ff", 0.4):
+            bench.hear((eui, json.dumps(uplink("chirpstack", eui, logger.stamp(record + offset), 600))))
+    bench.run(60)
+    held = sum(each.lines for each in by_cause(bench.spool).values())
+    assert held >= 9
+    with symptom():
+        assert held >= 10
+
+
 @known_issue("a record is held only if the other device has sent since this one's last")
 def test_a_namesake_that_sends_twice_as_often_has_no_record_judged(begin):
     bench, logger = begin(at=14, more=UPLINKS.format("chirpstack"), connects=False)

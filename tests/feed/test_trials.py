@@ -114,6 +114,6 @@ def test_each_overload_is_listed_in_time_though_every_delivery_takes_many_slices
         LimitTrial(seed, tmp_path).play()
 
 
-@pytest.mark.parametrize("seed", [0, 1, 98, 111])
+@pytest.mark.parametrize("seed", [*range(4), 98, 111])
 def test_a_backlog_gives_the_same_readings_with_its_end_first_though_its_headers_change(tmp_path, seed):
     play_tails(seed, tmp_path)
