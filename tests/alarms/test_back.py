@@ -367,3 +367,11 @@ def test_a_sensor_that_settles_off_with_its_neighbours_on_a_mesh_is_not_back(tmp
         cluster.save(outliers={4: (3000 + 3 * SETTLED, 3 * SETTLED)}, values=sound, times=20)
         cluster.save(values=[Value(4, 3000 + SETTLED, 1), *off], times=12)
         assert resettable(cluster)["S4"]["back"] == "not back"
+
+
+@known_issue("a sound value can lie just outside the band that counts as back")
+def test_a_flood_on_a_mesh_leaves_no_sound_sensor(tmp_path):
+    sound = [each.back for each in outcomes(tmp_path, 41258) if each.kind == "sound, in a flood"]
+    assert len(sound) > 200 and sound.count("not back") < len(sound) / 8
+    with symptom():
+        assert "not back" not in sound

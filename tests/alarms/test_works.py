@@ -1,11 +1,14 @@
 """Planned works, by HTTP and by command. Round n is at 08:30 and n half minutes."""
 
+from contextlib import closing
+
 import pytest
 from msgspec.structs import replace
 from typer.testing import CliRunner
 
+from harness.known import known_issue, symptom
 from harness.sites import with_cells
-from harness.web.fake import START, decide, served
+from harness.web.fake import START, decide, indexed, served
 from harness.web.helpers import answered, get, http, small_site, with_sensor
 from oddspan.cli.main import app
 from oddspan.errors import UserError
@@ -179,3 +182,20 @@ def test_a_region_whose_ends_are_reversed_is_refused(cluster):
     """It may be a slip for 300 to 350, which would silence most of the site."""
     answer = post(cluster, region={"x": [300, 35]}, **HOUR)
     assert answer.status_code == 422 and "goes from 300 to 35" in answer.text
+
+
+@known_issue("the index keeps each entry of the list of works, and each schedule its end")
+def test_a_station_s_memory_does_not_grow_with_works_that_are_over(tmp_path):
+    with served(small_site(tmp_path), tmp_path) as cluster:
+        cluster.save(times=2)
+        held = []
+        for _ in range(2):
+            for _ in range(70):
+                plan(cluster, sensors=["S5"], seconds=60)
+            cluster.save(times=5)
+            with closing(indexed(cluster)) as index:
+                held.append(len(index.memory.works))
+        listed = answered(f"{cluster.urls[0]}/api/works", limit=200)
+    assert [each["state"] for each in listed] == ["over"] * 140
+    with symptom():
+        assert held[1] <= held[0]

@@ -9,6 +9,7 @@ from msgspec import defstruct, msgpack, structs
 
 from harness.archives import FIRST_BLOCK, save_medians
 from harness.creeping import FIRST_DAY, creeping_site, damaged_months, rising_day, sound_months
+from harness.known import known_issue, symptom
 from harness.sites import with_cells
 from harness.web.fake import FakeBackend, Log
 from harness.web.helpers import without
@@ -504,3 +505,14 @@ def test_only_damage_drifts_in_the_years_without_thermometers_and_once_they_are_
     for today in range(100, 701, 100):
         checks.take(today, months.batch(range(today - 100, today)))
     assert checks.found == {0: 606, 4: 606}
+
+
+@known_issue("its past has no temperatures, so its line is flat")
+def test_a_gauge_that_is_fitted_after_the_last_thermometer_has_died_does_not_drift(checks):
+    months = sound_months(0, SENSORS, 240)
+    months.celsius[6 * 40 :] = months.celsius[:, :8] = months.values[: 6 * 60, :8] = np.nan
+    for today in range(30, 241, 30):
+        checks.take(today, months.batch(range(today - 30, today)))
+    assert checks.found.keys() <= {*range(8)}
+    with symptom():
+        assert not checks.found

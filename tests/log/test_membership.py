@@ -1,5 +1,7 @@
 """Stations that are left out, taken in, added and removed, and copies; on fake disks and a fake network."""
 
+import asyncio
+import time
 from dataclasses import replace
 
 import pytest
@@ -24,6 +26,8 @@ from oddspan.log.seating import LEAVE_OUT_S
 from oddspan.log.tools import backup, promote
 from oddspan.log.transfer import LEAST_CHUNK_BYTES, MOST_RETRY_S
 from oddspan.log.trust import Trust
+from oddspan.net.config import Cluster, Station
+from oddspan.net.edits import LINGER_S, Contacts
 
 cluster = replacements.cluster
 
@@ -820,3 +824,31 @@ def test_the_two_that_stay_save_on_though_one_restarts_amid_an_exchange():
     saves = saves_again(stations, rounds, 30)
     with symptom():
         assert saves
+
+
+@known_issue("a promoted backup shows the former stations' log, so a host cannot tell the two apart")
+def test_a_restarted_host_does_not_serve_former_stations_that_wake_after_a_promotion(cluster, tmp_path):
+    """They would save its rounds in a fork of the log."""
+
+    def listing(names):
+        return Cluster("site", (*(Station(each, f"{each}:7400") for each in names),), gateways=1, file="file")
+
+    stations, rounds = cluster("ab")
+    logs = dict.fromkeys("ab", stations.status("a").identity.log)
+    backup(tmp_path / "a", tmp_path / "d")
+    stations.machines |= {name: Machine(RealDisk(tmp_path / name)) for name in "de"}
+    stations.retire("a"), stations.retire("b")
+    stations.edit_files("de")
+    promote(tmp_path / "d", "d", "de", lambda rounds, former: None)
+    forget_all_but(stations, tmp_path / "d")
+    assert replacements.goes_on(stations, rounds)
+    logs |= {name: stations.status(name).identity.log for name in "de"}
+
+    asyncio.run(Contacts(listing("ab"), tmp_path / "host")._remember())
+    contacts, started_s = Contacts(listing("de"), tmp_path / "host"), time.monotonic()
+    for name, shown in logs.items():
+        contacts.forsakes_former(name, shown)
+    for later_s in 1, 10 * LINGER_S:
+        contacts.take(listing("de"), logs, started_s + later_s)
+    with symptom():
+        assert contacts.cluster.station_names == [*"de"]

@@ -5,6 +5,7 @@ import re
 import pytest
 from playwright.sync_api import expect
 
+from harness.known import cases, known_issue, symptom
 from harness.web import dashboard
 from harness.web.dashboard import alarms, amend_status, served
 from harness.web.fake import decide_exactly
@@ -48,6 +49,24 @@ def test_a_sampled_trend_has_the_reading_that_raised_the_alarm(cluster, visit):
     expect(page.locator("#trend-notes")).to_contain_text("One round in 8 is drawn")
     page.click("#trend-change")
     page.wait_for_function("() => labels.includes('800')")
+
+
+RAISED_TWICE = {301: 900, 401: -700}
+
+
+@pytest.mark.parametrize(
+    "value", cases([900, 700], known_issue("a limit alarm names only its last raising's reading"), 900)
+)
+def test_a_sampled_trend_has_each_reading_that_raised_a_limit_alarm(tmp_path, visit, value):
+    query = {"k": 3, "threshold": 5000, "low_low": -200, "high_high": 200}
+    site = dashboard.small_site(tmp_path, channels={"cables": query})
+    with served(site, tmp_path) as cluster:
+        for number in range(600):
+            cluster.save(decide_exactly(site, number, [RAISED_TWICE.get(number, 0), *[0] * 39]))
+        notes = visit(f"{cluster.urls[0]}/#sensor=S0&span=all").locator("#trend-notes")
+        expect(notes).to_contain_text("One round in 3 is drawn, and each reading that raised an alarm")
+        with symptom(AssertionError, "expected to contain text"):
+            expect(notes.locator("li").first).to_contain_text(str(value), timeout=2000)
 
 
 def test_a_token_that_is_not_accepted_is_said_to_be_so_where_anyone_may_read(tmp_path, visit):

@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 
 import oddspan
+from harness.known import known_issue, symptom
 from harness.overloads import LIMITS, Overloads, limited_site, save_readings, summary
 from harness.processes import oddspan as command
 from harness.scenes import played
@@ -204,6 +205,24 @@ def test_a_mesh_s_overload_has_its_peak_behind_eight_worse_sensors(tmp_path):
         (overload,) = (each for each in listed(cluster) if each["round"] == 16)
     assert overload["sensors"] == 12
     assert overload["peak"] and overload["peak"]["value"] == 90
+
+
+@known_issue("a sensor's value is fetched only in its first `off_rounds` beyond the limit")
+def test_a_mesh_s_long_overload_has_its_late_peak_behind_eight_worse_sensors(tmp_path):
+    """So many pass the limit that not all of them are watched."""
+    readings = np.zeros((31, 600))
+    readings[2:, :8], readings[16:, -200:], readings[29, -12:] = 200, 90, 110
+    tree = [(sensor, 600 if sensor < 6 else sensor // 6 - 1) for sensor in range(600)]
+    site = write_site(
+        tmp_path / "site", readings, tree, channels={"strain": {"k": 2, "threshold": 30, **LIMITS}}
+    )
+    with served(site, tmp_path) as cluster:
+        for decision in played(site).decisions:
+            cluster.save(decision)
+        (overload,) = (each for each in listed(cluster) if each["round"] == 16)
+    assert overload["sensors"] == 200 and overload["peak"]["value"] >= 90
+    with symptom():
+        assert overload["peak"]["value"] == 110
 
 
 def test_each_overload_is_listed_though_sound_sensors_keep_passing_a_tight_limit(tmp_path):

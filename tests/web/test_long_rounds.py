@@ -4,9 +4,11 @@ import numpy as np
 import pytest
 from msgspec import structs
 
+from harness.known import known_issue, symptom
 from harness.overloads import limited_site, save_readings, time_ms
 from harness.web.fake import decide_exactly, served
 from harness.web.helpers import answered, eventually
+from oddspan import client
 from oddspan.api import columns, readings
 from oddspan.api.times import iso
 from oddspan.history.histories import VALUE_BLOCK
@@ -92,3 +94,19 @@ def test_a_long_past_is_filed_in_short_turns_and_a_further_verdict_files_only_it
     assert len(own()) == len(before) + 1
     assert sum(decoded) - filed <= 3 * MOST_IN_A_TURN
     assert max(decoded) <= MOST_IN_A_TURN
+
+
+@known_issue("a page ends only with a round, and the client reads and decodes it at once")
+def test_the_client_holds_no_more_than_a_page_s_worth_of_a_long_past(cluster, monkeypatch):
+    held, fetch = [0], client.StationSource._page
+
+    def counted(*arguments, **query):
+        page = fetch(*arguments, **query)
+        held.append(len(page) if isinstance(page, list) else 1)
+        return page
+
+    monkeypatch.setattr(client, "_PAGE", MOST_IN_A_TURN)
+    monkeypatch.setattr(client.StationSource, "_page", counted)
+    assert [each.time for each in Results(cluster.urls[0]).round_values()] == times(range(-PAST, 2))
+    with symptom():
+        assert max(held) <= MOST_IN_A_TURN

@@ -5,6 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from harness.known import known_issue, symptom
 from harness.log.stations import idle
 from oddspan.api.revocations import Revocations
 from oddspan.api.users import Accounts
@@ -96,3 +97,12 @@ def test_neither_a_status_nor_an_answer_from_before_a_suspension_renews_the_leas
     a.revocations.wall_s = lambda: later_s
     a.receive("b", *answers)
     assert a.revocations.told_s == {"b": NOW_S}
+
+
+@known_issue("one of two stations needs nobody's word, though a new disk may have taken its place")
+def test_one_of_two_stations_that_has_been_cut_off_for_a_month_takes_no_user_s_token(tmp_path):
+    """It cannot tell whether it has been replaced, and the token revoked without it."""
+    assert lease_after_a_start(tmp_path, "ab", "b").covers("/api/rounds")
+    lease = lease_after_a_start(tmp_path, "ab", now_s=NOW_S + 30 * 86_400)
+    with symptom():
+        assert not lease.covers("/api/rounds")

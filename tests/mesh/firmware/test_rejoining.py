@@ -136,6 +136,19 @@ def test_a_rebooted_sensor_is_back_though_it_has_lost_both_common_frequencies_an
     assert np.mean([node in unreached(each) for each in decisions[-50:]]) < 0.1
 
 
+@known_issue("after a long time off it must guess on which of fourteen frequencies the beacons come")
+@rated("seed", [0], further=range(1, 6))
+def test_a_sensor_that_was_long_off_is_back_within_an_hour_without_both_common_frequencies(tmp_path, seed):
+    node, on = 7, 80
+    site = random_site(tmp_path, "chain", 8, rounds=on + 120, degree=4, loss=0)
+    jam = FaultEvent(0, "frequency_loss", node, -1, 1.0, (4, 14))
+    reboot = power(site, [node], 10, 5, "off") + power(site, [node], on, 5, "on")
+    decisions = played(site, jam, *reboot, seed=seed).decisions
+    assert any(node not in unreached(each) for each in decisions[:10])
+    with symptom():
+        assert any(node not in unreached(each) for each in decisions[on:])
+
+
 @pytest.mark.parametrize("round_seconds", [20, 30, 60, 120])
 def test_a_sensor_that_has_long_scanned_blindly_meets_every_lane_of_rare_trains(round_seconds):
     """Those come in one round of six. Its pause may divide the round, or twice the round."""
