@@ -81,6 +81,15 @@ def test_a_hub_takes_all_the_gauges_of_a_dead_one(tmp_path):
     assert {0} in map(unreached, played(site, *power(site, [0], 5, 0, "off")).decisions[-5:])
 
 
+@known_issue("the dead hub's gauges have no seats until a new schedule, and jam the fallback")
+def test_a_dead_hub_costs_under_a_tenth_of_its_girder_s_gauges_after_twenty_minutes(tmp_path):
+    site = in_a_girder(tmp_path, 100, 2, 50)
+    lost = [len(unreached(each)) for each in played(site, *power(site, [0], 5, 0, "off")).decisions]
+    assert min(lost[:5]) == 0 and np.median(lost[-5:]) <= 51
+    with symptom():
+        assert np.median(lost[-5:]) < 10
+
+
 def test_a_hub_with_more_children_than_the_timetable_expects_seats_as_many_as_fit(tmp_path):
     """As when a revision adds them, which leaves the timetable as it is."""
     site = in_a_girder(tmp_path, 140, 1, 12)
