@@ -7,6 +7,10 @@ The host reads a sensor's flash out by cable where the radios get no time for it
 an installer retires or rewrites it, and after each day of a file whose records are slower than the rounds.
 Such a file plays a day in minutes. The radios still carry a day's medians in each day of their own time,
 so the meters show a real mesh's cost.
+
+A file's dates can also jump, with a new download or time zone. A sensor keeps its medians in order, so the
+host reads it out before the dates go back. A block that a jump has *cut* keeps its median only until a round
+falls in it again, and is a gap from then on.
 """
 
 from collections.abc import Iterable, Iterator, Mapping
@@ -38,6 +42,9 @@ BATCH_ROUNDS: Final = 40
 """A batch costs the stations a write to disk, so rows wait for so long at most."""
 _LONG_AGO: Final = -(2**40)
 _NOT_YET: Final = 2**40
+_KEPT_CUTS: Final = 1000
+_OVERRULING_RANK: Final = median_rank(ALL_READINGS, 0) + 1
+"""Above a median that its sensor gave for whole."""
 
 
 class KeptMedians(Struct, frozen=True):
@@ -50,6 +57,8 @@ class KeptMedians(Struct, frozen=True):
     last: RoundBlocks | None = None
     digests: tuple[bytes, ...] = ()
     """Of the revisions that its rows and the sensors' flash go by."""
+    last_ms: int | None = None
+    cut: dict[int, int] = {}
 
 
 class HostMedians:
@@ -67,10 +76,16 @@ class HostMedians:
         self.open = {**kept.open}
         self.last = kept.last
         """Of the last round that it has played. After a pause, the next one's date says nothing of that."""
+        self.last_ms = kept.last_ms
+        """That round's time, if a file gave it."""
+        self.cut = {**kept.cut}
+        """By block, the round whose jump has cut it."""
 
     def kept(self, digests: tuple[bytes, ...]) -> KeptMedians:
         batches = [*self.outbox.batches.values(), *in_batches(self.rows)]
-        return KeptMedians(batches, [*self.begun], {**self.open}, self.last, digests)
+        return KeptMedians(
+            batches, [*self.begun], {**self.open}, self.last, digests, self.last_ms, {**self.cut}
+        )
 
     def cut_batches(self) -> None:
         self.outbox.add(in_batches(self.rows))
@@ -83,24 +98,57 @@ class SiteMedians:
     def __init__(self, site: Site, host: HostMedians) -> None:
         self._site, self._host = site, host
 
-    def open_round(self, number: int, powered: Iterable[tuple[int, Firmware]]) -> RoundBlocks | None:
-        """None while nobody has told the host the date."""
+    def open_round(
+        self, number: int, powered: Iterable[tuple[int, Firmware]], every: Iterable[tuple[int, Firmware]]
+    ) -> RoundBlocks | None:
+        """None while nobody has told the host the date. `every` has those that are off too, for a jump."""
         site, begun = self._site, self._host.begun
         blocks = self._blocks(number)
         begun += [blocks.block if begun and blocks else _LONG_AGO] * (site.revision + 1 - len(begun))
         if not blocks:
             return None
-        self._host.last = blocks
         if saved := self._host.open:
             powered, self._host.open = [*powered], {}
             for sensor, keeper in _keepers(powered):
                 if sensor in saved and saved[sensor].next - number in (0, 1):
                     keeper.load(saved[sensor])
+        if (time_ms := readings_ms(site, number)) is not None:
+            self._follow_date(blocks, time_ms, every)
+        self._host.last, self._host.last_ms = blocks, time_ms
         if site.interval_s > site.round_seconds and blocks.before // DAY_BLOCKS != blocks.block // DAY_BLOCKS:
             self.read_out(powered, is_last=False)
         elif not number % BATCH_ROUNDS:
             self._host.cut_batches()
         return blocks
+
+    def _follow_date(
+        self, blocks: RoundBlocks, time_ms: int, sensors: Iterable[tuple[int, Firmware]]
+    ) -> None:
+        host, number, last = self._host, blocks.round, self._host.last
+        if last and number <= last.round:  # Rounds that are played again take the place of the first ones.
+            host.cut = {block: since for block, since in host.cut.items() if since <= number}
+            return
+        if last and blocks.block < last.block:
+            self._note_cut(self._rescue(sensors := [*sensors], blocks.block), number)
+        if last and blocks.block != last.block and blocks.block in host.cut:
+            numbers = np.array([sensor for sensor, _ in _keepers(sensors)], np.int64)
+            gap = blocks.block, None, None, self._site.revision, MedianGap.REVISED, _OVERRULING_RANK
+            host.rows += [MedianRow(each, *gap) for each in numbers[self._site.measures(numbers)].tolist()]
+        self._note_cut(_cut_blocks(host.last_ms, time_ms, round(1000 * self._site.interval_s)), number)
+
+    def _rescue(self, sensors: list[tuple[int, Firmware]], block: int) -> set[int]:
+        """Takes what the sensors would drop as they go back to this block. Returns which may recur."""
+        known = len(self._host.rows)
+        self._read_finished(sensors)
+        self._read_open(sensors)
+        return {row.block for row in self._host.rows[known:] if row.block >= block and not row.gap}
+
+    def _note_cut(self, blocks: set[int], number: int) -> None:
+        cut = self._host.cut
+        for block in sorted(blocks):
+            cut.setdefault(block, number)
+        while len(cut) > _KEPT_CUTS:
+            del cut[next(iter(cut))]
 
     def _blocks(self, number: int) -> RoundBlocks | None:
         site, dated, blocks = self._site, self._host.dated, []
@@ -128,13 +176,19 @@ class SiteMedians:
     def read_out(self, sensors: Iterable[tuple[int, Firmware]], is_last: bool) -> None:
         """A next download may add to a block that the readings' end cuts short, so that one stays open."""
         sensors = [*sensors]
-        self.add({sensor: keeper.read_out() for sensor, keeper in _keepers(sensors)})
+        self._read_finished(sensors)
         if is_last:
-            found = {sensor: own for sensor, keeper in _keepers(sensors) if (own := keeper.so_far())}
-            counts = {sensor: count for sensor, (_, count) in found.items()}
-            self.add({sensor: MedianRun([median]) for sensor, (median, _) in found.items()}, counts)
+            self._read_open(sensors)
             self.keep_open(sensors)
         self._host.cut_batches()
+
+    def _read_finished(self, sensors: list[tuple[int, Firmware]]) -> None:
+        self.add({sensor: keeper.read_out() for sensor, keeper in _keepers(sensors)})
+
+    def _read_open(self, sensors: list[tuple[int, Firmware]]) -> None:
+        found = {sensor: own for sensor, keeper in _keepers(sensors) if (own := keeper.so_far())}
+        counts = {sensor: count for sensor, (_, count) in found.items()}
+        self.add({sensor: MedianRun([median]) for sensor, (median, _) in found.items()}, counts)
 
     def add(self, notes: Mapping[int, MedianRun], counts: Mapping[int, int] | None = None) -> None:
         """A sensor hears of a revision late, so only the host can tell which of its blocks that has cut.
@@ -192,6 +246,18 @@ def salvaged(kept: KeptMedians, flash: Mapping[int, bytes], history: History) ->
         if sensor < site.sensors and (sensor, median.block) not in found
     ]
     return in_batches(rows)
+
+
+def _cut_blocks(last_ms: int | None, time_ms: int, interval_ms: int) -> set[int]:
+    """Of two successive rounds, the blocks that lack a round on the side of a jump between them."""
+    if last_ms is not None and 0 <= time_ms - last_ms < 2 * interval_ms:
+        return set()
+    sides = (last_ms, interval_ms), (time_ms, -interval_ms)
+    return {
+        at_ms // BLOCK_MS
+        for at_ms, step_ms in sides
+        if at_ms is not None and at_ms // BLOCK_MS == (at_ms + step_ms) // BLOCK_MS
+    }
 
 
 def _keepers(sensors: Iterable[tuple[int, Firmware]]) -> Iterator[tuple[int, MedianKeeper]]:

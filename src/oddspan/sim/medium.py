@@ -239,12 +239,15 @@ class Medium:
                 self._boot(node, slot)
 
     def _read_out(self, sensors: list[Node], is_last: bool = False) -> None:
-        """Their medians, before their flash is lost. One that is off is booted for it."""
-        world, own = self.world, (node for node in sensors if node.number not in self.world.retired)
-        if world.medians and sensors:
-            world.medians.read_out(
-                ((n.number, n.firmware or world.boot(n.number, n.flash)) for n in own), is_last
-            )
+        """Their medians, before their flash is lost."""
+        if self.world.medians and sensors:
+            self.world.medians.read_out(self._by_cable(sensors), is_last)
+
+    def _by_cable(self, sensors: list[Node]) -> Iterator[tuple[int, Firmware]]:
+        """One that is off is booted for it."""
+        for node in sensors:
+            if node.number not in self.world.retired:
+                yield node.number, node.firmware or self.world.boot(node.number, node.flash)
 
     def _boot(self, node: Node, slot: int, installed: bool = False) -> None:
         node.has_clock = installed or node.inbox is not None
@@ -363,7 +366,8 @@ class Medium:
             self._radios.motions.take(self._values(slot // self.world.round_slots), self.world.resolutions)
         self._raws, powered = [], ((node.number, node.firmware) for node in self._sensors if node.firmware)
         if medians := self.world.medians:
-            self._blocks = medians.open_round(slot // self.world.round_slots, powered)
+            every = self._by_cable(self._sensors)
+            self._blocks = medians.open_round(slot // self.world.round_slots, powered, every)
         self.told += [Outage(row, slot) for row in self.dark_gateways()]
 
     def _close_round(self, slot: int) -> None:
