@@ -13,6 +13,8 @@ A block that was played from end to end and read out earlier keeps its median, s
 
 **Other options,** neither of which was run. A lower rank for a cut block's median would let the gap of a later reboot replace it. A gap for every block that recurs is simpler, but a download that is played twice would lose all its medians.
 
+**What failed.** The first fix took a block to recur only if the round before lay in another. Seeded changes of zone showed, in 2 of 100 runs, that the dates can go back into a block that the sensors have just closed.
+
 **Cost.** No message and no flash has changed. A host's checkpoint has the last round's time and the last 1,000 cut blocks.
 A download that is played twice loses the blocks amid which it begins and ends.
 

@@ -20,6 +20,15 @@ SENSORS, INTERVAL_S = 4, 1200
 BLOCK_ROUNDS = FOUR_HOURS_S // INTERVAL_S
 
 
+class DatedTruth(Truth):
+    def __init__(self, values, times_s):
+        super().__init__(values, values * np.nan, times_s)
+        self.times_s = times_s
+
+    def follows(self, a, b):
+        return (b - a, self.times_s[b] - self.times_s[a]) == (1, INTERVAL_S)
+
+
 def played(folder, zones, rounds, off=None):
     """`zones` gives hours east of UTC by their first round. Sensor 0 is `off` between two rounds."""
     times = [START + timedelta(seconds=INTERVAL_S * number) for number in range(rounds)]
@@ -35,20 +44,20 @@ def played(folder, zones, rounds, off=None):
         times_s.append(time.timestamp() - 3600 * east)
     site = load_site(folder)
     events = [*power(site, [0], off[0], 60, "off"), *power(site, [0], off[1], 60, "on")] if off else []
-    return standing(rows_in(play(site, events=events).medians)), Truth(values, values * np.nan, times_s)
+    return standing(rows_in(play(site, events=events).medians)), DatedTruth(values, times_s)
 
 
 def faults(kept, truth):
     """A block has the median of all its readings, or of a whole pass. Only a jump excuses a gap."""
     found = []
     for block, rounds in truth.rounds.items():
-        starts = [0, *(place for place, (a, b) in enumerate(pairwise(rounds), 1) if b > a + 1), len(rounds)]
-        first = rounds[: starts[1]]
+        jumps = [place for place, pair in enumerate(pairwise(rounds), 1) if not truth.follows(*pair)]
+        first = rounds[: min(jumps, default=None)]
         for sensor in range(SENSORS):
             allowed = [truth.medians(sensor, block, 1)[0]]
             if len(first) >= BLOCK_ROUNDS:
                 allowed.append(np.median(truth.values[first, sensor]))
-            if len(rounds) != BLOCK_ROUNDS or len(starts) > 2:
+            if len(rounds) != BLOCK_ROUNDS or jumps:
                 allowed.append(None)
             if (row := kept.get((sensor, block))) is None or row.value not in allowed:
                 found.append((block, rounds, row))
@@ -61,7 +70,7 @@ def test_a_wrong_zone_that_is_undone_erases_no_finished_median(tmp_path):
     assert [kept[0, block].value for block in sorted(truth.rounds)[1:3]] == [55, 175]
 
 
-@pytest.mark.parametrize("zones", [{3: -5, 5: 0}, {3: -12, 16: 4}])
+@pytest.mark.parametrize("zones", [{3: -5, 5: 0}, {3: -12, 16: 4}, {7: -1, 9: 0}])
 def test_a_block_that_a_jump_has_cut_is_a_gap_once_a_round_falls_in_it_again(tmp_path, zones):
     kept, truth = played(tmp_path, zones, 70)
     assert faults(kept, truth) == []

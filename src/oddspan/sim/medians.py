@@ -128,9 +128,11 @@ class SiteMedians:
         if last and number <= last.round:  # Rounds that are played again take the place of the first ones.
             host.cut = {block: since for block, since in host.cut.items() if since <= number}
             return
-        if last and blocks.block < last.block:
+        # Sensors close a block as soon as the next round is due in another, wherever that one then falls.
+        is_open = last is not None and last.block == last.after == blocks.block
+        if last and not is_open and blocks.block <= last.block:
             self._note_cut(self._rescue(sensors := [*sensors], blocks.block), number)
-        if last and blocks.block != last.block and blocks.block in host.cut:
+        if not is_open and blocks.block in host.cut:
             numbers = np.array([sensor for sensor, _ in _keepers(sensors)], np.int64)
             gap = blocks.block, None, None, self._site.revision, MedianGap.REVISED, _OVERRULING_RANK
             host.rows += [MedianRow(each, *gap) for each in numbers[self._site.measures(numbers)].tolist()]
