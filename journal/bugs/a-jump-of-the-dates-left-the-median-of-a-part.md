@@ -18,6 +18,6 @@ A block that was played from end to end and read out earlier keeps its median, s
 **Cost.** No message and no flash has changed. A host's checkpoint has the last round's time and the last 1,000 cut blocks.
 A download that is played twice loses the blocks amid which it begins and ends.
 
-**What is left.** Rounds that no file dates are not followed, as their times are estimates. Nor are cuts from before the upgrade known.
+**What is left.** Rounds that no file dates are not followed, as their times are estimates. Nor are cuts from before the upgrade known. A new block to which the dates go back is still the gap `no_clock`.
 
 **Tests.** tests/medians/test_jumps.py. Its seeded test draws changes of zone, and holds each block against its readings.

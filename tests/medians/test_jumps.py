@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 from msgspec import msgpack
 
+from harness.known import known_issue, symptom
 from harness.medians import FOUR_HOURS_S, Truth, rows_in, standing, write_dated
 from harness.scenes import power
 from harness.sites import edit_site, random_site
@@ -80,6 +81,15 @@ def test_a_block_that_a_jump_has_cut_is_a_gap_once_a_round_falls_in_it_again(tmp
 def test_a_sensor_that_is_off_as_the_dates_go_back_loses_no_finished_median(tmp_path):
     kept, _ = played(tmp_path, {26: 12, 38: 0}, 60, off=(24, 26))
     assert kept[0, int(START.timestamp()) // FOUR_HOURS_S + 1].value == 175
+
+
+@known_issue("a sensor cannot tell that it has missed no round of the block to which the dates go back")
+def test_the_block_to_which_the_dates_go_back_has_its_median_if_it_is_new(tmp_path):
+    kept, truth = played(tmp_path, {12: 12}, 30)
+    first = min(truth.rounds)
+    assert truth.rounds[first] == [*range(12, 24)]
+    with symptom():
+        assert kept[0, first].value == 175
 
 
 def drawn_zones(seed):
