@@ -1,7 +1,7 @@
 """An illustration of the gateway port: `logger | python gateway.py cluster.toml [ROW]`.
 
 Each line is `sensor,value,time`, and perhaps a temperature. It counts only in the first round after its own
-time, so one that is delayed is lost. `oddspan feed` loses none: use that for a logger's files or MQTT.
+time, so one that is delayed is lost. `oddspan feed` takes late ones: use that for a logger's files or MQTT.
 """
 
 import asyncio

@@ -245,6 +245,38 @@ def test_a_power_cut_that_takes_the_files_last_rounds_costs_only_their_block(rig
         assert [row.block for row in rows if row.gap] == 8 * [first]
 
 
+@pytest.mark.parametrize(
+    "clocks",
+    cases(
+        ["one", "one for each life"],
+        known_issue("a clock that the file lacks has no time"),
+        "one for each life",
+    ),
+)
+def test_a_file_that_lacks_a_whole_life_costs_that_block(rig, monkeypatch, clocks):
+    """A site's only gateway begins a clock at each start. The first block ends with round 53."""
+    path, step = rig.folder / "data" / "gateway_0" / FILE, int(clocks != "one")
+    rig.play(range(10))
+    rig.restart()
+    before = path.read_bytes()
+    monkeypatch.setitem(globals(), "CLOCK", CLOCK + step)
+    rig.play(range(10, 45))
+    rig.restart()
+    path.write_bytes(before)
+    monkeypatch.setitem(globals(), "CLOCK", CLOCK + step)
+    rig.play(range(45, 60))
+
+    def first_block():
+        rig.reply(60)
+        rig.port._repeat()
+        rows = [row for row in standing(rows_in(rig.batches)).values() if row.block == min(rig.truth.rounds)]
+        return len(rows) == 8 and rows
+
+    rows = until(first_block)
+    with symptom():
+        assert all(row.gap for row in rows)
+
+
 def test_the_example_gateway_delivers_the_block_in_which_it_was_stopped(processes, cluster):  # noqa: F811
     url, files = start_stations(processes, cluster), load_cluster(cluster)
     history = History.begin(load_site(files.site, need_readings=False, live=True))

@@ -106,3 +106,11 @@ def test_one_of_two_stations_that_has_been_cut_off_for_a_month_takes_no_user_s_t
     lease = lease_after_a_start(tmp_path, "ab", now_s=NOW_S + 30 * 86_400)
     with symptom():
         assert not lease.covers("/api/rounds")
+
+
+@known_issue("a folder of 0.5.0 has no lease, and a station of 0.5.0 vouches for no token")
+def test_a_station_that_is_upgraded_as_the_third_dies_still_shows_users_the_alarms(tmp_path):
+    lease = lease_after_a_start(tmp_path, "abc")
+    lease._backend.revocations.answered_s = {"b": NOW_S}
+    with symptom():
+        assert lease.covers("/api/alarms")
