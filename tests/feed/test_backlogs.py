@@ -519,6 +519,52 @@ def test_the_rest_of_a_file_keeps_its_hour_of_autumn_though_a_long_one_follows(b
     assert_all_saved(bench, logger, range(8), range(240))
 
 
+def test_the_rest_of_a_file_keeps_its_hour_of_autumn_though_another_source_has_a_backlog(begin, tmp_path):
+    start_s = datetime(2027, 10, 31, 0, 50, tzinfo=UTC).timestamp()
+    loggers = {tmp_path / "deck": LIVE, tmp_path / "pier": PIER}
+    more = "".join(
+        f'[sources.{each.name}]\npaths = "{each}/*.csv"\ntime_zone = "Europe/Berlin"\n' for each in loggers
+    )
+    for folder in loggers:
+        folder.mkdir()
+    bench, logger = begin(start_s=start_s, more=more)
+    logger.stamp = lambda n: f"{datetime.fromtimestamp(start_s + 30 * n, ZoneInfo('Europe/Berlin')):%F %T}"
+    for folder, sensors in loggers.items():
+        write(folder / "first.csv", logger, sensors, range(15))
+    bench.now_s += 30 * 15
+    bench.run()
+    for age, (folder, sensors) in enumerate(loggers.items()):
+        write(folder / "first.csv", logger, sensors, range(15, 20))
+        write(folder / "next.csv", logger, sensors, range(20, 240))
+        os.utime(folder / "first.csv", (start_s + 2 * age,) * 2)
+        os.utime(folder / "next.csv", (start_s + 2 * age + 1,) * 2)
+    bench.now_s += 30 * 225
+    assert_all_saved(bench, logger, range(8), range(240))
+
+
+@pytest.mark.parametrize(
+    "has_company",
+    [
+        False,
+        pytest.param(True, marks=known_issue("a backlog's gauges are those of its first and last round")),
+    ],
+)
+def test_a_slower_gauge_that_stuck_in_an_upload_is_reported(begin, path, monkeypatch, has_company):
+    monkeypatch.setattr(files, "STEP_BYTES", 800_000)
+    monkeypatch.setitem(queues.STEP_BYTES, Stage.NEW, 800_000)
+    bench, logger = begin(path.parent, at=PAST)
+    write(path.with_name("live.csv"), logger, LIVE, range(PAST))
+    bench.run(70)
+    bench.save()
+    if has_company:
+        write(path.with_name("fast.csv"), logger, [4, 5], range(PAST))
+    for record in range(2, PAST, 10):
+        write(path, logger, [6, 7], [record], 600 if 240 < record < 570 else 610 + record * 7 % 11)
+    stuck = {sensor for each in bench.run(70) for sensor, is_stuck in each.motions if is_stuck}
+    with symptom():
+        assert stuck == {6}
+
+
 def test_another_logger_s_backlog_holds_up_no_report_of_a_stuck_gauge(running, path):
     bench, logger = running
     write(path, logger, PIER, range(PAST - 30))

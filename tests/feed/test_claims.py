@@ -307,3 +307,19 @@ def test_a_held_line_gets_its_temperature_though_its_gauge_replaces_the_thermome
     bench.save()
     bench.revise(wired_site(tmp_path / "new", 9, more=more + '{T = ["H9"]}', columns={"per_kelvin": 5}))
     assert judged(bench) == [609]
+
+
+def test_held_lines_get_their_temperatures_though_their_gauge_is_first_added_under_a_wrong_name(
+    begin, path, tmp_path
+):
+    more = (
+        f'[sources.pier]\npaths = "{path}"\nsensor_column = "sensor"\nvalue_column = "value"\nthermometers = '
+    )
+    bench, _ = begin(more=more + '{T = ["H1"]}', columns={"per_kelvin": 5})
+    append(path, f"time,sensor,value\n{TIME},H2,702\n{TIME},H10,709\n{TIME},T,20\n")
+    assert judged(bench) == [] and bench.verdicts()
+    for last in 9, 10:
+        bench.save()
+        own = more + f'{{T = ["H{last}"]}}'
+        bench.revise(wired_site(tmp_path / f"new{last}", last, more=own, columns={"per_kelvin": 5}))
+        assert judged(bench) == [609] * (last == 10)

@@ -304,10 +304,9 @@ class Feed:
             if tails := [] if is_early else self._tails.pieces(self._pieces.skimmer()):
                 self._read(queues.Portion(tails), Stage.NEW, now_s, overtakes=True, is_a_tail=True)
             *unfinished, rest = queues.new_portions(db, COPYING_SHARE if is_copying else 1)
-            first = min((portion.pieces[0].key for portion in unfinished), default=0)
-            if older := [each for each in rest.pieces if each.key < first]:  # They overtake nothing.
-                self._read(queues.Portion(older), Stage.NEW, now_s)
-                rest = queues.Portion(rest.pieces[len(older) :])
+            older, rest = queues.parted(rest, unfinished)
+            if older.pieces:
+                self._read(older, Stage.NEW, now_s)
             for portion in unfinished:
                 self._read(portion, Stage.NEW, now_s)
             sources = {each.piece.source for portion in unfinished for each in portion.pieces}

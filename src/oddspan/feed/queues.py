@@ -56,6 +56,16 @@ def new_portions(db: sqlite3.Connection, share: float = 1) -> list[Portion]:
     return [*portions, Portion(sorted(rest))]
 
 
+def parted(rest: Portion, unfinished: list[Portion]) -> tuple[Portion, Portion]:
+    """The pieces that came before their source's backlog, or before every one, and then the others."""
+    backlogs = sorted(each for own in unfinished for each in own.pieces)
+    firsts = {each.piece.source: each.key for each in reversed(backlogs)}
+    first, older, others = min(firsts.values(), default=0), list[Queued](), list[Queued]()
+    for each in rest.pieces:
+        (older if each.key < firsts.get(each.piece.source, first) else others).append(each)
+    return Portion(older), Portion(others)
+
+
 def are_long(db: sqlite3.Connection) -> bool:
     """All the queues together."""
     return portion(db, f"FROM pieces {UNREAD}", (), SHORT_SLICES * STEP_BYTES[Stage.NEW]).has_more
