@@ -12,6 +12,7 @@ from harness.processes import oddspan, until
 from harness.sites import random_site
 from harness.two_sides import PierLogger, add_fed_channel
 from oddspan.feed.recovery import Loss
+from oddspan.feed.spool import visit
 from oddspan.log.values import values_of
 from oddspan.protocol.kept import KeptRevisions
 from oddspan.site.history import History
@@ -212,6 +213,8 @@ def test_one_command_brings_back_what_a_real_restore_has_lost(processes, tmp_pat
     fed.kill(*"abc")
     fed.restore(backup)
     until(lambda: "recover-revisions" in fed.status.get("stalls", {}).get("rounds", ""))
+    with closing(visit(fed.data)) as spool:  # The feed can stand still before it has heard a leader.
+        until(lambda: spool.recall("loss", Loss))
     fed.kill("gateway_0")
     fed.start("gateway_0")
     done = oddspan("recover-revisions", fed.data, "--to", fed.url, "--yes")
