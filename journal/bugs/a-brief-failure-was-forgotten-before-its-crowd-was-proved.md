@@ -16,3 +16,5 @@ Crowds that stand still take no room, however long the records are late.
 **What stays.** Those rounds are bounded too, at 20,000 readings. A member that creeps within one crowd by under d a round is no arrival.
 
 **Tests.** `test_a_brief_failure_in_a_crowd_alarms_however_late_the_crowd_s_failure_is_known` and `test_old_readings_are_kept_only_where_a_member_came_to_a_crowd`.
+
+**A cost that was mended.** The first version added up the sizes of all older readings in each round. `tune` on two days of 20 gauges took 24 s, against 17 s before, and on two weeks it passed a script's time limit. With a running total it takes 11.0 s, against 10.3 s. Each pair ran once, side by side.

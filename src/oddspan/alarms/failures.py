@@ -83,10 +83,13 @@ class Hindsight(Struct, omit_defaults=True):
     """The last that has left the latest ones."""
     due: int = 0
     """So many more are kept for the last arrival."""
+    arrivals_size: int = 0
 
     def keep(self, own: JudgedCrowds, rule: Delays) -> None:
         self.off = rule.off if own.crowds or self.off else 0
-        del self.arrivals[_among(self.arrivals, own.instant, own.instant + 1)]
+        old = _among(self.arrivals, own.instant, own.instant + 1)
+        self.arrivals_size -= sum(each.size for each in self.arrivals[old])
+        del self.arrivals[old]
         old = _among(self.judged, own.instant, own.instant + 1)
         self.size += own.size - sum(each.size for each in self.judged[old])
         self.judged[old] = [own] if own.crowds else []
@@ -99,9 +102,9 @@ class Hindsight(Struct, omit_defaults=True):
             self.due = on
         if self.due:
             insort(self.arrivals, own, key=_INSTANT)
-            size = sum(each.size for each in self.arrivals)
-            while size > _KEPT_BYTES:
-                size -= self.arrivals.pop(0).size
+            self.arrivals_size += own.size
+            while self.arrivals_size > _KEPT_BYTES:
+                self.arrivals_size -= self.arrivals.pop(0).size
         self.passed, self.due = own, max(self.due - 1, 0)
 
     def judged_at(self, instants: Ranges) -> Iterator[JudgedCrowds]:
