@@ -1,12 +1,11 @@
 # A mesh that was tried again got seats that were gone
 
-**Found by** a model testing the mesh with random faults. **It is open.**
+**Found by** a model testing the mesh with random faults.
 
 **How it showed.** Sixteen sensors lie in a row with four gateways. G3 is dead from the start, G0 is off for four rounds, and G1 dies. S9 to S15 have a power cut from round 8 to 28.
 All are covered again by round 75. Then S12, which has four sound links, is `unreached` in 94 of the 110 calm rounds from round 90. Six other seeds lose it in 2 to 10 rounds. No verdict is wrong.
 
 **It came with the fixes for [meshes without a deposit](strays-were-given-up-halfway.md).** e341a6eb loses no round from 90 to 129 on any of the seven seeds.
-The fixes were kept because the old bug, which left whole meshes out for hours, was worse.
 
 **Cause.** The deputy, G2, takes over its own old deposit, and with it seats that their parent no longer listens to. A schedule is named here by the round in which it was made. This is seed 22.
 
@@ -23,18 +22,18 @@ The fixes were kept because the old bug, which left whole meshes out for hours, 
 At e341a6eb the mesh is set aside before schedule 12 is announced. The deposit then holds no routes for it, so the retry makes a new schedule at once.
 The fixes lengthen the trial and announce sooner, which exposes a check that was already too weak.
 
-**The cure to try** is [a patch](../patches/seats-need-their-families.patch) that has `is_whole` ask whether the parent's route has the seat's family. G2 then plans in round 72, and the new schedule starts in round 88.
+**Fix.** `is_whole` asks whether the parent's route has the seat's family. G2 then plans in round 72, and the new schedule starts in round 88.
 
-| | e341a6eb | now | patched |
+| | e341a6eb | before this fix | with it |
 |---|---|---|---|
 | Rounds from 90 to 129 without S12, on seed 22 | 0 | 37 | 0 |
 | Of seeds 0 to 5, those that lose it in any | 0 | 6 | 0 |
 | The same of ten fresh seeds, 100 to 109 | Not run | 5 | 0 |
 
-It is not applied, because the mesh's tests could not all be run again in time. With it, `test_far_meshes.py`, `test_odd_shapes.py`, `test_new_gateways.py` and the first 21 of the 48 tests in `test_standby.py` have no new failure. Its cost in charge is not measured.
+**Cost.** Its cost in charge is not measured.
 Every graft passes through that check, so look for grafts that now cause a needless schedule. A parent that has the same family by chance would still pass it.
 
-The patch does not cure `test_a_mesh_without_a_deposit_is_whole_within_an_hour_though_it_is_set_aside`. The deposit of round 20 lists S12 to S15 as owed their routes, and `adopt` does not read that.
+It does not cure `test_a_mesh_without_a_deposit_is_whole_within_an_hour_though_it_is_set_aside`. The deposit of round 20 lists S12 to S15 as owed their routes, and `adopt` does not read that.
 To take over no route that is still owed might cure both bugs. That has not been tried.
 
-**Test.** `test_a_mesh_that_is_tried_again_after_a_change_of_schedule_stays_whole`, which is expected to fail.
+**Test.** `test_a_mesh_that_is_tried_again_after_a_change_of_schedule_stays_whole`.

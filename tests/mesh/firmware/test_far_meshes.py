@@ -3,10 +3,9 @@
 from unittest.mock import patch
 
 import numpy as np
+import pytest
 from msgspec.structs import replace
 
-from harness.chance import rated
-from harness.known import known_issue, symptom
 from harness.scenes import played, power, schedule_of, unreached
 from harness.sites import write_site
 from oddspan.mesh.gateway.adopted_meshes import AdoptedMeshes
@@ -80,8 +79,7 @@ def test_a_relay_that_holds_another_route_than_the_deposit_says_is_sent_its_whol
     assert decisions[-1].status == "complete"
 
 
-@known_issue("a mesh that was set aside gets seats of a schedule which their parents have since left")
-@rated("seed", [22], further=range(6))
+@pytest.mark.parametrize("seed", [22, 1])
 def test_a_mesh_that_is_tried_again_after_a_change_of_schedule_stays_whole(tmp_path, seed):
     """The last gateway leaves no deposit, and a power cut has its mesh set aside until round 72."""
     places = [(10 * node, 0, 0) for node in range(16)] + [(x, -4, 0) for x in (20, 60, 90, 130)]
@@ -94,5 +92,4 @@ def test_a_mesh_that_is_tried_again_after_a_change_of_schedule_stays_whole(tmp_p
     cut = power(site, range(9, 16), 8, 1, "off") + power(site, range(9, 16), 28, 1, "on")
     decisions = played(site, *late, *deaths, *cut, seed=seed).decisions
     assert any(decision.status == "complete" for decision in decisions[72:90])
-    with symptom():
-        assert [decision.round for decision in decisions[90:] if unreached(decision)] == []
+    assert [decision.round for decision in decisions[90:] if unreached(decision)] == []

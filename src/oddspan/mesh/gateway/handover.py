@@ -138,12 +138,11 @@ def regraft(
 
 def is_whole(schedule: Schedule, sensors: Set[int]) -> bool:
     """Whether it serves these sensors, and depends on no others."""
-
-    def needs(route: Route) -> Iterable[int]:
-        return (
-            *(route.cluster.members if route.cluster else ()),
-            *([route.seat.parent] if route.seat else ()),
-        )
-
     routes = schedule.routes
-    return sensors <= routes.keys() and all(routes.keys() >= {*needs(route)} for route in routes.values())
+
+    def is_served(route: Route) -> bool:
+        seat = route.seat
+        is_heard = not seat or seat.family in routes.get(seat.parent, Route()).families
+        return is_heard and (not route.cluster or route.cluster.members <= routes.keys())
+
+    return sensors <= routes.keys() and all(map(is_served, routes.values()))
